@@ -1,0 +1,103 @@
+package config
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"go.yaml.in/yaml/v3"
+)
+
+// Names of the files that an [Authority] writes.
+const (
+	DataDirectoryName = "data"
+	AuthorityFile     = "authority.yaml"
+	CertificateFile   = "ca.pem"
+	OperatorTokenFile = "operator.token"
+	ReaderTokenFile   = "reader.token"
+)
+
+type authorityFile struct {
+	FormatVersion int     `yaml:"format_version"`
+	RootSecret    string  `yaml:"root_secret"`
+	Cluster       Cluster `yaml:"cluster"`
+}
+
+// WriteNode creates directory with the node.yaml and the data directory of member.
+// Set isBootstrap only for the initial members of a new cluster. It never replaces a file.
+func (a *Authority) WriteNode(directory string, cluster Cluster, member Member, isBootstrap bool) error {
+	node, err := a.NewNode(cluster, member)
+	if err != nil {
+		return err
+	}
+	dataDirectory := filepath.Join(directory, node.DataDirectory)
+	if err := os.MkdirAll(dataDirectory, 0o700); err != nil {
+		return err
+	}
+	if err := createYAML(filepath.Join(directory, NodeFile), node); err != nil {
+		return err
+	}
+	if role := member.Name.Role(); isBootstrap && (role == RoleHub || role == RoleAggregator) {
+		return createFile(filepath.Join(dataDirectory, BootstrapFile), nil)
+	}
+	return nil
+}
+
+// WriteOperatorFiles creates the authority file, the root certificate and both token files in directory.
+// It never replaces a file.
+func (a *Authority) WriteOperatorFiles(directory string, cluster Cluster) error {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	if err := createYAML(filepath.Join(directory, AuthorityFile), authorityFile{FormatVersion, hex.EncodeToString(a.rootSecret[:]), cluster}); err != nil {
+		return err
+	}
+	secrets := a.Secrets()
+	return errors.Join(
+		createFile(filepath.Join(directory, CertificateFile), []byte(a.CertificatePEM())),
+		createFile(filepath.Join(directory, OperatorTokenFile), []byte(secrets.OperatorToken+"\n")),
+		createFile(filepath.Join(directory, ReaderTokenFile), []byte(secrets.ReaderToken+"\n")),
+	)
+}
+
+// LoadAuthority reads the authority and the initial membership that [Authority.WriteOperatorFiles] wrote to directory.
+func LoadAuthority(directory string) (*Authority, Cluster, error) {
+	path := filepath.Join(directory, AuthorityFile)
+	var file authorityFile
+	if err := readYAML(path, &file); err != nil {
+		return nil, Cluster{}, err
+	}
+	var rootSecret [32]byte
+	if err := decodeHex(rootSecret[:], []byte(file.RootSecret)); err != nil {
+		return nil, Cluster{}, fmt.Errorf("%s: root_secret: %w", path, err)
+	}
+	authority, err := NewAuthority(rootSecret)
+	return authority, file.Cluster, err
+}
+
+func createYAML(path string, value any) error {
+	data, err := yaml.Marshal(value)
+	if err != nil {
+		return fmt.Errorf("encode %s: %w", path, err)
+	}
+	return createFile(path, data)
+}
+
+// createFile writes a new file that only its owner can read, and syncs it and its directory entry.
+func createFile(path string, data []byte) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
