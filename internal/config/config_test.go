@@ -1,0 +1,127 @@
+package config
+
+import (
+	"crypto/x509"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+var testCluster = NewCluster(
+	[]Member{{Name: "hub/0", Address: "hub.example:7400", APIAddress: "hub.example:7401"}},
+	[]Member{{Name: "aggregator/0", Address: "127.0.0.1:7402"}},
+)
+
+func newTestAuthority(t testing.TB, seed byte) *Authority {
+	authority, err := NewAuthority([32]byte{seed})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return authority
+}
+
+func writeTestNode(t testing.TB, member Member) string {
+	directory := t.TempDir()
+	if err := newTestAuthority(t, 1).WriteNode(directory, testCluster, member, true); err != nil {
+		t.Fatal(err)
+	}
+	return directory
+}
+
+func TestNodeHoldsOnlyTheSecretsOfItsRole(t *testing.T) {
+	all := newTestAuthority(t, 1).Secrets()
+	for member, expected := range map[Member]Secrets{
+		testCluster.Hubs[0]:        all,
+		testCluster.Aggregators[0]: {BandMasterKey: all.BandMasterKey},
+		{Name: "gateway/3"}:        {BroadcastKey: all.BroadcastKey, ClockKey: all.ClockKey},
+	} {
+		node, err := Load(writeTestNode(t, member))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if node.Secrets != expected {
+			t.Errorf("%s has secrets %+v, expected %+v", member.Name, node.Secrets, expected)
+		}
+		_, err = os.Stat(filepath.Join(node.DataDirectory, BootstrapFile))
+		if hasBootstrap := err == nil; hasBootstrap != (member.Name.Role() != RoleGateway) {
+			t.Errorf("%s: bootstrap file exists: %v", member.Name, hasBootstrap)
+		}
+	}
+}
+
+func TestCertificatesVerifyOnlyUnderTheSameRootSecret(t *testing.T) {
+	credentials, err := newTestAuthority(t, 1).issueCredentials(testCluster.Hubs[0])
+	if err != nil {
+		t.Fatal(err)
+	}
+	for seed, expected := range map[byte]bool{1: true, 2: false} {
+		credentials.Authority = newTestAuthority(t, seed).CertificatePEM()
+		certificate, roots, err := credentials.Parse()
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := certificate.Leaf.Verify(x509.VerifyOptions{Roots: roots, DNSName: "hub.example"}); (err == nil) != expected {
+			t.Errorf("root secret %d: verification error %v", seed, err)
+		}
+	}
+}
+
+func TestOperatorFilesRoundTripAndAreNeverReplaced(t *testing.T) {
+	directory, authority := t.TempDir(), newTestAuthority(t, 1)
+	if err := authority.WriteOperatorFiles(directory, testCluster); err != nil {
+		t.Fatal(err)
+	}
+	if err := newTestAuthority(t, 2).WriteOperatorFiles(directory, testCluster); !errors.Is(err, fs.ErrExist) {
+		t.Errorf("second write: error %v, expected fs.ErrExist", err)
+	}
+	loaded, cluster, err := LoadAuthority(directory)
+	if err != nil || loaded.Secrets() != authority.Secrets() || cluster.Hubs[0] != testCluster.Hubs[0] {
+		t.Errorf("loaded cluster %+v, error %v", cluster, err)
+	}
+}
+
+func TestLoadNamesTheCause(t *testing.T) {
+	path := filepath.Join(writeTestNode(t, testCluster.Hubs[0]), NodeFile)
+	original, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, test := range []struct{ pattern, replacement, expected string }{
+		{`format_version: 1`, "format_version: 2\nnew_key: 1", "format_version is 2"},
+		{`data_directory`, "data_dir", "line 5: field data_dir not found"},
+		{`\s+clock_key: .*`, "", "secrets.clock_key is required"},
+		{`clock_key: .*`, "clock_key: abc", "3 hexadecimal digits"},
+		{`(?m)^name: hub/0`, "name: hub/1", "issued to hub/0"},
+		{`(?m)^name: hub/0`, "name: hub/01", "invalid node name"},
+		{`voter_count: 1`, "voter_count: 3", "voter_count is 3"},
+	} {
+		if err := os.WriteFile(path, regexp.MustCompile(test.pattern).ReplaceAll(original, []byte(test.replacement)), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := Load(path); err == nil || !strings.Contains(err.Error(), test.expected) || !strings.Contains(err.Error(), path) {
+			t.Errorf("error is %v, expected the path and %q", err, test.expected)
+		}
+	}
+}
+
+func FuzzLoad(f *testing.F) {
+	valid, err := os.ReadFile(filepath.Join(writeTestNode(f, testCluster.Hubs[0]), NodeFile))
+	if err != nil {
+		f.Fatal(err)
+	}
+	f.Add(valid)
+	f.Add(valid[:len(valid)/2])
+	f.Fuzz(func(t *testing.T, data []byte) {
+		path := filepath.Join(t.TempDir(), NodeFile)
+		if err := os.WriteFile(path, data, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if node, err := Load(path); err == nil && node.Name.Index() < 0 {
+			t.Errorf("accepted the name %q", node.Name)
+		}
+	})
+}
