@@ -17,7 +17,7 @@ const (
 	FormatVersion = 1
 	// NodeFile is the name of the configuration file in a node's directory.
 	NodeFile = "node.yaml"
-	// BootstrapFile, in a data directory, is the only permission to create Raft groups from nothing.
+	// BootstrapFile is the only permission to create Raft groups from nothing, when a data directory contains it.
 	// A node whose data directory is empty lacks it, and therefore joins as a node that lost its disk.
 	BootstrapFile = "bootstrap"
 )
