@@ -1,0 +1,195 @@
+package control
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/serinth-live/serinth/internal/config"
+	"github.com/serinth-live/serinth/internal/transport"
+)
+
+const (
+	// StatusTimeout is the age beyond which a node's last status means that it is down.
+	StatusTimeout  = 3 * StatusInterval
+	maxStatusSize  = 256 << 10
+	statusesMethod = "control.statuses"
+)
+
+// NodeStatus is the last [Status] that a node sent.
+type NodeStatus struct {
+	Age      time.Duration   `json:"age"`
+	Problems []string        `json:"problems"`
+	Details  json.RawMessage `json:"details"`
+}
+
+// IsUp reports whether the status is younger than [StatusTimeout].
+func (s NodeStatus) IsUp() bool { return s.Age < StatusTimeout }
+
+type nodeRecord struct {
+	receivedAt time.Duration
+	status     NodeStatus
+	metrics    []byte // Decoded only when metrics are read.
+}
+
+// Nodes is the hub's end of every [Follower]. Its records are not replicated: each voter gets its own.
+type Nodes struct {
+	machine *Machine
+	mutex   sync.Mutex
+	records map[config.Name]nodeRecord // Bounded by the certificates that were issued.
+}
+
+func newNodes(m *Machine) *Nodes {
+	n := &Nodes{machine: m, records: map[config.Name]nodeRecord{}}
+	roles := []config.Role{config.RoleHub, config.RoleAggregator, config.RoleGateway}
+	m.endpoint.HandleStream(viewService, roles, func(ctx context.Context, conn *transport.Conn) error {
+		return runDuplex(ctx, conn, n.sendViews, n.receiveStatuses)
+	})
+	transport.HandleCall(m.endpoint, statusesMethod, hubRoles, func(context.Context, config.Name, struct{}) (map[config.Name]NodeStatus, error) {
+		return n.GetLocalStatuses(), nil
+	})
+	return n
+}
+
+func (n *Nodes) sendViews(ctx context.Context, conn *transport.Conn) error {
+	m := n.machine
+	if !retryUntilSuccess(ctx, func(context.Context) error {
+		if !m.IsCaughtUp() {
+			return ErrTryAgain
+		}
+		return nil
+	}) {
+		return nil
+	}
+	for {
+		membershipChanged, eventChanged := m.Membership.Changed(), m.Event.Changed()
+		view, err := json.Marshal(m.GetView())
+		if err != nil {
+			return err
+		}
+		if err := conn.Send(kindView, view); err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-membershipChanged:
+		case <-eventChanged:
+		}
+	}
+}
+
+func (n *Nodes) receiveStatuses(conn *transport.Conn) error {
+	conn.SetMaxMessageSize(maxStatusSize)
+	var metrics []byte
+	for {
+		kind, payload, err := conn.Receive()
+		if err != nil {
+			return err
+		}
+		switch kind {
+		case kindMetrics:
+			metrics = bytes.Clone(payload)
+		case kindStatus:
+			record := nodeRecord{receivedAt: n.machine.env.Clock.Now(), metrics: metrics}
+			if err := json.Unmarshal(payload, &record.status); err != nil {
+				return fmt.Errorf("decode status: %w", err)
+			}
+			n.mutex.Lock()
+			n.records[conn.Peer()] = record
+			n.mutex.Unlock()
+		default:
+			return fmt.Errorf("view stream has a message of unknown kind %d", kind)
+		}
+	}
+}
+
+// copyRecords returns every record, with the age of its status set.
+func (n *Nodes) copyRecords() map[config.Name]nodeRecord {
+	n.mutex.Lock()
+	records := maps.Clone(n.records)
+	n.mutex.Unlock()
+	now := n.machine.env.Clock.Now()
+	for name, record := range records {
+		record.status.Age = now - record.receivedAt
+		records[name] = record
+	}
+	return records
+}
+
+// GetLocalStatuses returns the statuses that this hub has received since it started. A learner receives none.
+func (n *Nodes) GetLocalStatuses() map[config.Name]NodeStatus {
+	statuses := map[config.Name]NodeStatus{}
+	for name, record := range n.copyRecords() {
+		statuses[name] = record.status
+	}
+	return statuses
+}
+
+// GetStatuses is GetLocalStatuses on a voter. A learner asks the voters.
+func (n *Nodes) GetStatuses(ctx context.Context) (map[config.Name]NodeStatus, error) {
+	m := n.machine
+	membership := m.Membership.Get()
+	if membership.IsVoter(m.env.Config.Name) {
+		return n.GetLocalStatuses(), nil
+	}
+	return callFirstAvailable(ctx, membership.GetVoters(), func(ctx context.Context, hub config.Member) (map[config.Name]NodeStatus, error) {
+		return transport.Call[map[config.Name]NodeStatus](ctx, m.endpoint, hub, statusesMethod, struct{}{})
+	})
+}
+
+// GetGatherers returns one gatherer for each node that is up, other than this hub. It labels the metrics with the node's name.
+func (n *Nodes) GetGatherers() prometheus.Gatherers {
+	var gatherers prometheus.Gatherers
+	records := n.copyRecords()
+	for _, name := range slices.Sorted(maps.Keys(records)) {
+		if record := records[name]; record.status.IsUp() && name != n.machine.env.Config.Name {
+			gatherers = append(gatherers, LabelWithNode(name, encodedMetrics(record.metrics)))
+		}
+	}
+	return gatherers
+}
+
+// fallbackDelay is how long callFirstAvailable waits for one hub before it also asks the next.
+const fallbackDelay = 250 * time.Millisecond
+
+// callFirstAvailable returns the first successful result of call. It starts the next hub's call
+// when one fails or after fallbackDelay, and leaves the earlier calls running.
+func callFirstAvailable[R any](ctx context.Context, hubs []config.Member, call func(context.Context, config.Member) (R, error)) (R, error) {
+	type reply struct {
+		value R
+		err   error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	replies := make(chan reply, len(hubs))
+	var failures []error
+	for startedCount := 0; len(failures) < len(hubs); {
+		if startedCount < len(hubs) {
+			hub := hubs[startedCount]
+			startedCount++
+			go func() {
+				value, err := call(ctx, hub)
+				replies <- reply{value, err}
+			}()
+		}
+		select {
+		case r := <-replies:
+			if r.err == nil {
+				return r.value, nil
+			}
+			failures = append(failures, r.err)
+		case <-time.After(fallbackDelay):
+		}
+	}
+	var zero R
+	return zero, errors.Join(append([]error{errors.New("no other hub answered")}, failures...)...)
+}

@@ -1,0 +1,114 @@
+package control
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/serinth-live/serinth/internal/venue"
+)
+
+// VenueState is the replicated description of the venue. The seats and gateways are in a blob.
+type VenueState struct {
+	// Index is the log index of the last change, or 0.
+	Index uint64 `json:"index"`
+	// Version counts the changes. It is 0 until a venue is set.
+	Version uint32           `json:"version"`
+	Hash    Hash             `json:"hash"`
+	Radio   venue.RadioModel `json:"radio"`
+}
+
+// LoadedVenue is a [VenueState] with its blob decoded. It is immutable.
+type LoadedVenue struct {
+	VenueState
+	Venue *venue.Venue
+
+	seatByBand map[uint32]int32
+}
+
+// FindSeat returns the index of the seat to which bandID is bound.
+func (v *LoadedVenue) FindSeat(bandID uint32) (int32, bool) {
+	seat, isBound := v.seatByBand[bandID]
+	return seat, isBound
+}
+
+type venueChange struct {
+	Hash  Hash             `json:"hash"`
+	Radio venue.RadioModel `json:"radio"`
+}
+
+type venueCommands struct {
+	setVenue *Command[venueChange, VenueState]
+}
+
+func (m *Machine) registerVenue() {
+	m.Venue = NewSection(m, "venue", VenueState{})
+	m.LoadedVenue = m.loadedVenue
+	m.setVenue = NewCommand(m.Venue, "set", func(state VenueState, change venueChange, meta Meta) (VenueState, VenueState, error) {
+		if state.Hash != change.Hash || state.Radio != change.Radio {
+			state = VenueState{Index: meta.Index, Version: state.Version + 1, Hash: change.Hash, Radio: change.Radio}
+		}
+		return state, state, nil
+	})
+}
+
+// SetVenue stores v on a majority of the hubs and makes it the cluster's venue.
+// Setting the current venue again changes nothing.
+func (m *Machine) SetVenue(ctx context.Context, idempotencyKey string, v *venue.Venue, radioModel venue.RadioModel) (VenueState, error) {
+	if err := v.Validate(); err != nil {
+		return VenueState{}, Reject(err)
+	}
+	if err := radioModel.Validate(); err != nil {
+		return VenueState{}, Reject(err)
+	}
+	hash, err := m.Blobs.Put(ctx, v.Encode())
+	if err != nil {
+		return VenueState{}, err
+	}
+	return m.setVenue.Submit(ctx, idempotencyKey, venueChange{hash, radioModel})
+}
+
+// runVenueLoader keeps LoadedVenue in step with Venue, off the goroutine that applies the log.
+func (m *Machine) runVenueLoader(ctx context.Context) {
+	for ctx.Err() == nil {
+		state, changed := m.Venue.Watch()
+		loadCtx, cancel := withCancelOnClose(ctx, changed)
+		if state.Version != 0 {
+			isReported := false
+			retryUntilSuccess(loadCtx, func(ctx context.Context) error {
+				err := m.loadVenue(ctx, state)
+				if err != nil && !isReported && ctx.Err() == nil {
+					m.env.Logger.Warn("cannot load the venue yet", "version", state.Version, "error", err)
+					isReported = true
+				}
+				return err
+			})
+		}
+		<-loadCtx.Done()
+		cancel()
+	}
+}
+
+func (m *Machine) loadVenue(ctx context.Context, state VenueState) error {
+	if previous := m.loadedVenue.Get(); previous != nil && previous.Hash == state.Hash {
+		if previous.VenueState != state {
+			m.loadedVenue.Set(&LoadedVenue{state, previous.Venue, previous.seatByBand})
+		}
+		return nil
+	}
+	data, err := m.Blobs.Get(ctx, state.Hash)
+	if err != nil {
+		return err
+	}
+	v, err := venue.Decode(data)
+	if err != nil {
+		return fmt.Errorf("decode venue %s: %w", state.Hash, err)
+	}
+	seatByBand := make(map[uint32]int32, len(v.Seats))
+	for index, seat := range v.Seats {
+		if seat.BandID != 0 {
+			seatByBand[seat.BandID] = int32(index)
+		}
+	}
+	m.loadedVenue.Set(&LoadedVenue{state, v, seatByBand})
+	return nil
+}

@@ -1,0 +1,31 @@
+package control
+
+import (
+	"time"
+
+	"github.com/serinth-live/serinth/internal/config"
+)
+
+// View is the part of the control state that gateways and aggregators follow. It is immutable.
+// Its size does not depend on the number of gateways or bands.
+type View struct {
+	// Version rises with every change. It is 0 for a view made from the configuration.
+	Version uint64 `json:"version"`
+	Membership
+	// Event is the current event's number, or 0 in a view made from the configuration.
+	Event          uint32        `json:"event"`
+	ReportInterval time.Duration `json:"report_interval"`
+}
+
+// NewInitialView returns the view of a node that has not heard from a hub.
+func NewInitialView(cluster config.Cluster) *View {
+	return &View{Membership: NewInitialMembership(cluster), ReportInterval: DefaultReportInterval}
+}
+
+// GetView returns this hub's current view. It must not be called from an apply function.
+func (m *Machine) GetView() *View {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	membership, event := m.Membership.Get(), m.Event.Get()
+	return &View{Version: 1 + max(membership.Index, event.Index), Membership: membership, Event: event.Number, ReportInterval: event.ReportInterval}
+}
