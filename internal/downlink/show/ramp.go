@@ -1,6 +1,10 @@
 package show
 
-import "math"
+import (
+	"math"
+
+	"github.com/serinth-live/serinth/radio"
+)
 
 // Level is a brightness or an opacity from 0 to FullLevel.
 type Level uint16
@@ -40,5 +44,5 @@ func (r Ramp) GetLevel(frame uint32) Level {
 
 // toFrameCount converts seconds to the nearest number of frames.
 func toFrameCount(seconds float64) uint32 {
-	return uint32(math.Round(seconds * FrameRate))
+	return uint32(math.Round(seconds * radio.FrameRate))
 }

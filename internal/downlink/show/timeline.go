@@ -9,13 +9,10 @@ import (
 
 const (
 	// retainedFrameCount is how far a timeline reaches back from its newest entry.
-	retainedFrameCount = 10 * FrameRate
+	retainedFrameCount = 10 * radio.FrameRate
 	// maxEntryCount exceeds retainedFrameCount, so a full timeline always has a superseded entry.
 	maxEntryCount = 512
 )
-
-// FrameRate is the number of frames in one second.
-const FrameRate = 30
 
 // Timeline is the recent history of the output. The zero value is black at revision 0.
 type Timeline struct {
@@ -40,12 +37,6 @@ type ActiveCue struct {
 	Seed       uint32 `json:"seed"`
 	Look       *Look  `json:"look"`
 	Level      Ramp   `json:"level"` // The crossfade from the cues below.
-}
-
-// Boundary says that frames from StartFrame on have at least Revision.
-type Boundary struct {
-	StartFrame uint32
-	Revision   uint32
 }
 
 var initialEntry = Entry{Master: newConstantRamp(FullLevel)}
@@ -77,11 +68,11 @@ func (t *Timeline) GetRevision(frame uint32) uint32 {
 }
 
 // GetBoundaries returns the boundary in effect at frame and all later ones, in rising order of both fields.
-func (t *Timeline) GetBoundaries(frame uint32) []Boundary {
-	var boundaries []Boundary
+func (t *Timeline) GetBoundaries(frame uint32) []radio.RevisionBoundary {
+	var boundaries []radio.RevisionBoundary
 	for i := max(0, t.countStarted(frame)-1); i < len(t.Entries); i++ {
 		if !t.isSuperseded(i) {
-			boundaries = append(boundaries, Boundary{t.Entries[i].StartFrame, t.Entries[i].Revision})
+			boundaries = append(boundaries, radio.RevisionBoundary{Frame: t.Entries[i].StartFrame, Revision: t.Entries[i].Revision})
 		}
 	}
 	return boundaries
@@ -102,15 +93,6 @@ func (t *Timeline) isSuperseded(index int) bool {
 type Stamp struct {
 	Revision   uint32
 	StartFrame uint32
-}
-
-// getFirstFrameFrom returns the first frame whose play-at time is not before instant.
-func getFirstFrameFrom(instant radio.VenueTime) uint32 {
-	frame := radio.GetFrameAt(instant)
-	if radio.GetPlayTime(frame) < instant {
-		frame++
-	}
-	return frame
 }
 
 // withChange returns a timeline with one more entry: a shallow copy of the newest, edited by change.
