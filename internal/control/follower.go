@@ -31,6 +31,8 @@ const (
 type Status struct {
 	// Problems says why the node is not ready. It is empty for a ready node.
 	Problems []string `json:"problems,omitempty"`
+	// LedShards lists the shards that an aggregator leads.
+	LedShards []int `json:"led_shards,omitempty"`
 	// Details is shown as JSON in the cluster's status.
 	Details any `json:"details,omitempty"`
 }

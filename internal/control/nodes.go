@@ -26,9 +26,16 @@ const (
 
 // NodeStatus is the last [Status] that a node sent.
 type NodeStatus struct {
-	Age      time.Duration   `json:"age"`
-	Problems []string        `json:"problems"`
-	Details  json.RawMessage `json:"details"`
+	Age       time.Duration   `json:"age"`
+	Problems  []string        `json:"problems"`
+	LedShards []int           `json:"led_shards"`
+	Details   json.RawMessage `json:"details"`
+}
+
+// NewNodeStatus returns status as a hub would hold it on receipt.
+func NewNodeStatus(status Status) (NodeStatus, error) {
+	details, err := json.Marshal(status.Details)
+	return NodeStatus{Problems: status.Problems, LedShards: status.LedShards, Details: details}, err
 }
 
 // IsUp reports whether the status is younger than [StatusTimeout].

@@ -7,6 +7,9 @@ import (
 	"github.com/serinth-live/serinth/internal/venue"
 )
 
+// ErrNoVenue rejects a request that needs a venue before one is set.
+var ErrNoVenue error = &RejectionError{Message: "no venue is loaded; load one with PUT /v1/venue", IsConflict: true}
+
 // VenueState is the replicated description of the venue. The seats and gateways are in a blob.
 type VenueState struct {
 	// Index is the log index of the last change, or 0.
@@ -20,7 +23,8 @@ type VenueState struct {
 // LoadedVenue is a [VenueState] with its blob decoded. It is immutable.
 type LoadedVenue struct {
 	VenueState
-	Venue *venue.Venue
+	Venue  *venue.Venue
+	Tiling *venue.Tiling
 
 	seatByBand map[uint32]int32
 }
@@ -67,6 +71,25 @@ func (m *Machine) SetVenue(ctx context.Context, idempotencyKey string, v *venue.
 	return m.setVenue.Submit(ctx, idempotencyKey, venueChange{hash, radioModel})
 }
 
+// WaitForVenue returns the venue of this hub's current state once it is loaded, or [ErrNoVenue].
+func (m *Machine) WaitForVenue(ctx context.Context) (*LoadedVenue, error) {
+	version := m.Venue.Get().Version
+	if version == 0 {
+		return nil, ErrNoVenue
+	}
+	for {
+		loaded, changed := m.loadedVenue.Watch()
+		if loaded != nil && loaded.Version >= version {
+			return loaded, nil
+		}
+		select {
+		case <-ctx.Done():
+			return nil, fmt.Errorf("load version %d of the venue: %w", version, ctx.Err())
+		case <-changed:
+		}
+	}
+}
+
 // runVenueLoader keeps LoadedVenue in step with Venue, off the goroutine that applies the log.
 func (m *Machine) runVenueLoader(ctx context.Context) {
 	for ctx.Err() == nil {
@@ -91,7 +114,7 @@ func (m *Machine) runVenueLoader(ctx context.Context) {
 func (m *Machine) loadVenue(ctx context.Context, state VenueState) error {
 	if previous := m.loadedVenue.Get(); previous != nil && previous.Hash == state.Hash {
 		if previous.VenueState != state {
-			m.loadedVenue.Set(&LoadedVenue{state, previous.Venue, previous.seatByBand})
+			m.loadedVenue.Set(&LoadedVenue{state, previous.Venue, previous.Tiling, previous.seatByBand})
 		}
 		return nil
 	}
@@ -109,6 +132,6 @@ func (m *Machine) loadVenue(ctx context.Context, state VenueState) error {
 			seatByBand[seat.BandID] = int32(index)
 		}
 	}
-	m.loadedVenue.Set(&LoadedVenue{state, v, seatByBand})
+	m.loadedVenue.Set(&LoadedVenue{state, v, venue.NewTiling(v), seatByBand})
 	return nil
 }

@@ -1,0 +1,47 @@
+package client
+
+import (
+	"context"
+	"net/http"
+)
+
+// RadioModel describes the gateways' radios, for the transmit plan.
+type RadioModel struct {
+	RangeM       float64 `json:"range_m"`
+	Loss         float64 `json:"loss"`
+	DownlinkKbps int     `json:"downlink_kbps"`
+}
+
+// VenueRequest replaces the venue. It has either both CSV files or Encoded.
+type VenueRequest struct {
+	SeatsCSV    string     `json:"seats_csv,omitempty" doc:"Columns section,row,seat,x,y and optionally z and band_id"`
+	GatewaysCSV string     `json:"gateways_csv,omitempty" doc:"Columns gateway_id,x,y and optionally z"`
+	Encoded     []byte     `json:"encoded,omitempty" doc:"The binary form that GET /v1/venue/encoded returns"`
+	Radio       RadioModel `json:"radio,omitzero" required:"false" doc:"Default: 100 m, 5% loss, 4,000 kbit/s"`
+}
+
+// Venue summarises the cluster's venue.
+type Venue struct {
+	Version      uint32     `json:"version" doc:"Rises with each change"`
+	Hash         string     `json:"hash" doc:"SHA-256 of the binary form"`
+	SeatCount    int        `json:"seat_count"`
+	GatewayCount int        `json:"gateway_count"`
+	Sections     []string   `json:"sections"`
+	BoundsM      [4]float64 `json:"bounds_m" doc:"min_x, min_y, max_x, max_y"`
+	Radio        RadioModel `json:"radio"`
+}
+
+// PutVenue replaces the venue. It returns once the venue is durable on a majority of the hubs.
+func (c *Client) PutVenue(ctx context.Context, request VenueRequest) (Venue, error) {
+	return doJSON[Venue](ctx, c, Request{Method: http.MethodPut, Path: "/v1/venue", Body: request, IsBulk: true})
+}
+
+// GetVenue reads the venue's summary.
+func (c *Client) GetVenue(ctx context.Context) (Venue, error) {
+	return doJSON[Venue](ctx, c, Request{Path: "/v1/venue"})
+}
+
+// GetEncodedVenue reads the venue in the form of [VenueRequest.Encoded].
+func (c *Client) GetEncodedVenue(ctx context.Context) ([]byte, error) {
+	return doJSON[[]byte](ctx, c, Request{Path: "/v1/venue/encoded", IsBulk: true})
+}
