@@ -1,0 +1,167 @@
+package transmit
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/serinth-live/serinth/internal/downlink/feed"
+	"github.com/serinth-live/serinth/internal/downlink/plan"
+	"github.com/serinth-live/serinth/internal/venueclock"
+	"github.com/serinth-live/serinth/radio"
+)
+
+// minRadioLead is the least time that the radio needs between a hand-off and the start of a packet.
+const minRadioLead = time.Millisecond
+
+// Counters are cumulative since the gateway started. From the first frame that it had in time, every
+// planned tile packet is counted once, as sent, missing, overdue or unsynchronised.
+type Counters struct {
+	SentTilePackets uint64 `json:"sent_tile_packets"`
+	// MissingTilePackets had not arrived in a current revision when their slots began.
+	MissingTilePackets uint64 `json:"missing_tile_packets"`
+	// OverdueTilePackets were not sent because the gateway itself ran too late.
+	OverdueTilePackets uint64 `json:"overdue_tile_packets"`
+	// UnsynchronizedTilePackets were not sent because the gateway had no venue time.
+	UnsynchronizedTilePackets uint64 `json:"unsynchronized_tile_packets"`
+	SentBeacons               uint64 `json:"sent_beacons"`
+
+	// ExpiredFrames arrived after they were sent or their slots had passed, or from an earlier epoch.
+	ExpiredFrames uint64 `json:"expired_frames"`
+	// EarlyFrames arrived too far ahead for the buffer.
+	EarlyFrames uint64 `json:"early_frames"`
+	// DuplicateFrames were no newer than the buffered copy. With two feeds, half of all frames are.
+	DuplicateFrames uint64 `json:"duplicate_frames"`
+}
+
+type bufferedFrame struct {
+	feed.Frame
+	isLate, isSent bool
+}
+
+// buffer is the core of a Transmitter. It is not safe for concurrent use.
+type buffer struct {
+	frames   [feed.MaxBufferedFrameCount]bufferedFrame // Indexed by frame number.
+	schedule feed.Schedule
+	counters Counters
+
+	// epoch is that of the frames being handed off, or 0 while the clock is not synchronised.
+	epoch uint32
+	// The frames from firstOpenFrame to just before nextFrame have reached their hand-off time
+	// and are not yet accounted for. All earlier frames are.
+	firstOpenFrame, nextFrame uint32
+	// minRevision is the highest revision sent in this epoch. A later frame with a lower one is stale.
+	minRevision uint32
+}
+
+// getFrame returns the frame with the given number if it is buffered and not known to be stale.
+func (b *buffer) getFrame(number uint32) *bufferedFrame {
+	frame := &b.frames[number%feed.MaxBufferedFrameCount]
+	if frame.Epoch != b.epoch || b.epoch == 0 || frame.Number != number || frame.Revision < b.minRevision && !frame.isSent {
+		return nil
+	}
+	return frame
+}
+
+// addFrame copies frame unless the buffer has a copy that is as new. It reports whether the frame came
+// before its hand-off time, and whether collect has work to do at once. Without a clock in the frame's
+// epoch nothing can be said about its time, so it is kept for when the clock catches up.
+func (b *buffer) addFrame(frame feed.Frame, now venueclock.Reading) (isTimely, isUrgent bool) {
+	held := &b.frames[frame.Number%feed.MaxBufferedFrameCount]
+	isHeld := held.Epoch == frame.Epoch && held.Number == frame.Number
+	isComparable := now.IsSynchronized && now.Epoch == frame.Epoch
+	isLate := isComparable && now.Time >= feed.GetHandoffTime(frame.Number)
+	switch {
+	case frame.Epoch < now.Epoch, isHeld && held.isSent, isComparable && hasWindowEnded(frame.Number, now.Time):
+		b.counters.ExpiredFrames++
+		return false, false
+	case isComparable && frame.Number > radio.GetFrameAt(now.Time)+feed.MaxBufferedFrameCount-1:
+		b.counters.EarlyFrames++
+		return false, false
+	case isHeld && cmp.Or(cmp.Compare(frame.Revision, held.Revision), cmp.Compare(frame.PlanVersion, held.PlanVersion)) <= 0:
+		b.counters.DuplicateFrames++
+		return !isLate, false
+	}
+	*held = bufferedFrame{Frame: feed.Frame{FrameHeader: frame.FrameHeader, Body: append(held.Body[:0], frame.Body...)}, isLate: isLate}
+	return !isLate, isLate
+}
+
+func getWindowStart(frame uint32) radio.VenueTime {
+	return radio.GetPlayTime(frame).Add(-plan.WindowLead)
+}
+
+func hasWindowEnded(frame uint32, now radio.VenueTime) bool { return now >= getWindowStart(frame+1) }
+
+// collect appends to dst the tile packets that are due, which borrow the buffer until the next addFrame.
+// The second result is true for the first call at or after a frame's hand-off time.
+func (b *buffer) collect(dst []radio.Transmission, now venueclock.Reading) (_ []radio.Transmission, isNewFrame bool) {
+	current := feed.GetHandoffFrame(now.Time)
+	if !now.IsSynchronized {
+		// The time still advances with the local clock, which paces the beacons and this count.
+		isNewFrame, b.epoch, b.nextFrame = current+1 != b.nextFrame, 0, current+1
+		if isNewFrame {
+			b.countUnsent(&b.counters.UnsynchronizedTilePackets, 1)
+		}
+		return dst, isNewFrame
+	}
+	if now.Epoch != b.epoch {
+		b.epoch, b.firstOpenFrame, b.nextFrame, b.minRevision = now.Epoch, current, current, 0
+	}
+	if oldest := current - min(current, feed.MaxBufferedFrameCount); b.firstOpenFrame < oldest {
+		b.countUnsent(&b.counters.OverdueTilePackets, oldest-b.firstOpenFrame) // The process was suspended.
+		b.firstOpenFrame = oldest
+	}
+	for number := b.firstOpenFrame; number <= current; number++ {
+		frame := b.getFrame(number)
+		switch {
+		case frame != nil && !frame.isSent:
+			dst = b.sendFrame(dst, frame, now)
+		case frame != nil:
+		case !hasWindowEnded(number, now.Time):
+			continue // It may still arrive.
+		case number != b.firstOpenFrame:
+		case number < b.nextFrame:
+			b.countUnsent(&b.counters.MissingTilePackets, 1)
+		default: // Nothing looked for it in time, and it may be waiting in a socket.
+			b.countUnsent(&b.counters.OverdueTilePackets, 1)
+		}
+		if number == b.firstOpenFrame {
+			b.firstOpenFrame++
+		}
+	}
+	isNewFrame, b.nextFrame = current >= b.nextFrame, max(b.nextFrame, current+1)
+	return dst, isNewFrame
+}
+
+func (b *buffer) countUnsent(counter *uint64, frameCount uint32) {
+	if b.counters.SentTilePackets > 0 {
+		*counter += uint64(frameCount) * uint64(b.schedule.PacketCount)
+	}
+}
+
+func (b *buffer) sendFrame(dst []radio.Transmission, frame *bufferedFrame, now venueclock.Reading) []radio.Transmission {
+	frame.isSent, b.minRevision = true, frame.Revision
+	unsentCounter := &b.counters.OverdueTilePackets
+	if frame.isLate {
+		unsentCounter = &b.counters.MissingTilePackets
+	}
+	windowStart := now.ToLocal(getWindowStart(frame.Number))
+	for packet := range frame.GetPackets() {
+		at, counter := windowStart.Add(packet.Offset), unsentCounter
+		if at.Sub(now.Local) >= minRadioLead {
+			dst, counter = append(dst, radio.Transmission{At: at, Transmitter: packet.Transmitter, Packet: packet.Data}), &b.counters.SentTilePackets
+		}
+		if radio.GetKind(packet.Data) != radio.KindAssignments {
+			*counter++
+		}
+	}
+	return dst
+}
+
+// getBufferedFrameCount returns the number of consecutive frames that are ready for their hand-off.
+func (b *buffer) getBufferedFrameCount() int {
+	count := 0
+	for b.getFrame(b.nextFrame+uint32(count)) != nil {
+		count++
+	}
+	return count
+}
