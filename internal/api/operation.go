@@ -1,0 +1,150 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+)
+
+// Class selects an operation's limits. Each class has its own pool of concurrent requests,
+// so that screens and exports cannot keep an operator's command out.
+type Class int
+
+// The classes of operations.
+const (
+	// ClassRead is the default for a read-only operation.
+	ClassRead Class = iota
+	// ClassCommand is the default for any other.
+	ClassCommand
+	// ClassBulk is for uploads and exports.
+	ClassBulk
+	// ClassStream is for responses that last until the client leaves.
+	ClassStream
+	classCount
+)
+
+const maxBodySize = 1 << 20
+
+var classLimits = [classCount]struct {
+	maxRequestCount int
+	timeout         time.Duration
+}{
+	ClassRead:    {1024, 3 * time.Second},
+	ClassCommand: {256, 5 * time.Second},
+	ClassBulk:    {8, 2 * time.Minute},
+	ClassStream:  {1024, 0},
+}
+
+// Operation describes one method and path of the API.
+type Operation struct {
+	// Route is a method and a path, such as "GET /v1/bands/{id}".
+	Route   string
+	ID      string
+	Summary string
+	// Status is the status of success, if it is not 200.
+	Status int
+	// ContentType documents a response that is not JSON.
+	ContentType string
+	Class       Class
+	// MaxBodySize replaces the limit of 1 MiB.
+	MaxBodySize int64
+	// IsReadOnly lets the read-only token use a method other than GET.
+	IsReadOnly bool
+	// IsPublic makes the token unnecessary.
+	IsPublic bool
+	// IsServedDuringRecovery admits requests while the hub's control state may be old.
+	IsServedDuringRecovery bool
+}
+
+// Response is the output of an operation that has only a body.
+type Response[T any] struct{ Body T }
+
+// NewResponse returns a response with body.
+func NewResponse[T any](body T) *Response[T] { return &Response[T]{body} }
+
+// RawResponse is the output of an operation whose body is not JSON.
+type RawResponse struct {
+	ContentType string `header:"Content-Type"`
+	Body        []byte
+}
+
+// Idempotent is embedded in the input of an operation that changes state.
+type Idempotent struct {
+	IdempotencyKey string `header:"Idempotency-Key" maxLength:"255" doc:"Requests with the same key take effect once and get the same response"`
+}
+
+// Register adds an operation, with input and output in huma's conventions. The context of handle ends at the
+// class's timeout. Its error may be a [control.RejectionError] or one of huma's; any other gives status 503.
+func Register[I, O any](s *Server, operation Operation, handle func(context.Context, *I) (*O, error)) {
+	method, path, _ := strings.Cut(operation.Route, " ")
+	operation.IsReadOnly = operation.IsReadOnly || method == http.MethodGet
+	operation.MaxBodySize = cmp.Or(operation.MaxBodySize, maxBodySize)
+	if operation.Class == ClassRead && !operation.IsReadOnly {
+		operation.Class = ClassCommand
+	}
+	description := huma.Operation{
+		OperationID:     operation.ID,
+		Method:          method,
+		Path:            path,
+		Summary:         operation.Summary,
+		DefaultStatus:   operation.Status,
+		MaxBodyBytes:    operation.MaxBodySize + 1, // huma refuses a body that reaches its limit.
+		BodyReadTimeout: classLimits[operation.Class].timeout,
+		Middlewares:     huma.Middlewares{func(ctx huma.Context, next func(huma.Context)) { s.serveOperation(ctx, operation, next) }},
+	}
+	if !operation.IsPublic {
+		description.Security = []map[string][]string{{securitySchemeName: {}}}
+	}
+	if operation.ContentType != "" {
+		description.Responses = map[string]*huma.Response{"200": {Description: "OK", Content: map[string]*huma.MediaType{operation.ContentType: {}}}}
+	}
+	huma.Register(s.api, description, func(ctx context.Context, input *I) (*O, error) {
+		output, err := handle(ctx, input)
+		if err != nil {
+			return nil, convertError(err)
+		}
+		return output, nil
+	})
+}
+
+// serveOperation admits a request and runs next within the limits of the operation's class.
+func (s *Server) serveOperation(ctx huma.Context, operation Operation, next func(huma.Context)) {
+	if refusal := s.checkAdmission(ctx, operation); refusal != nil {
+		s.refuseRequest(ctx, refusal)
+		return
+	}
+	limits := classLimits[operation.Class]
+	if !operation.IsPublic { // Requests without a token must not use up a pool.
+		select {
+		case s.pools[operation.Class] <- struct{}{}:
+			defer func() { <-s.pools[operation.Class] }()
+		default:
+			s.refuseRequest(ctx, newOverloadRefusal(limits.maxRequestCount))
+			return
+		}
+	}
+	if limits.timeout != 0 {
+		timeoutCtx, cancel := context.WithTimeout(ctx.Context(), limits.timeout)
+		defer cancel()
+		ctx = huma.WithContext(ctx, timeoutCtx)
+	}
+	setWriteTimeout(ctx, limits.timeout+writeTimeout)
+	next(ctx)
+	s.responses.WithLabelValues(operation.ID, strconv.Itoa(cmp.Or(ctx.Status(), http.StatusOK))).Inc()
+}
+
+// writeTimeout is how long a client may leave a response, or one event of a stream, unread.
+const writeTimeout = 10 * time.Second
+
+func getResponseController(ctx huma.Context) *http.ResponseController {
+	return http.NewResponseController(ctx.BodyWriter().(http.ResponseWriter)) //nolint:bodyclose // Not a response.
+}
+
+func setWriteTimeout(ctx huma.Context, timeout time.Duration) {
+	_ = getResponseController(ctx).SetWriteDeadline(time.Now().Add(timeout)) // A closed connection fails at the next write.
+}

@@ -1,0 +1,97 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"github.com/serinth-live/serinth/client"
+	"github.com/serinth-live/serinth/internal/control"
+	"github.com/serinth-live/serinth/internal/venue"
+)
+
+const (
+	binaryType       = "application/octet-stream"
+	maxVenueBodySize = 192 << 20
+)
+
+func (s *Server) addVenueOperations() {
+	Register(s, Operation{
+		Route: "PUT /v1/venue", ID: "putVenue", Summary: "Replace the seats and gateways", Class: ClassBulk, MaxBodySize: maxVenueBodySize,
+	}, s.putVenue)
+
+	Register(s, Operation{Route: "GET /v1/venue", ID: "getVenue", Summary: "Read the venue's summary"},
+		func(ctx context.Context, _ *struct{}) (*Response[client.Venue], error) {
+			loaded, err := s.machine.WaitForVenue(ctx)
+			if err != nil {
+				return nil, err
+			}
+			return NewResponse(describeVenue(loaded.VenueState, loaded.Venue)), nil
+		})
+
+	Register(s, Operation{
+		Route: "GET /v1/venue/encoded", ID: "getEncodedVenue", Summary: "Read the venue in its binary form", ContentType: binaryType, Class: ClassBulk,
+	}, func(ctx context.Context, _ *struct{}) (*RawResponse, error) {
+		state := s.machine.Venue.Get()
+		if state.Version == 0 {
+			return nil, control.ErrNoVenue
+		}
+		data, err := s.machine.Blobs.Get(ctx, state.Hash)
+		return &RawResponse{binaryType, data}, err
+	})
+
+	Register(s, Operation{Route: "PUT /v1/report-interval", ID: "putReportInterval", Summary: "Set the report interval that beacons ask of bands"},
+		func(ctx context.Context, input *struct {
+			Idempotent
+			Body client.ReportInterval
+		}) (*Response[client.ReportInterval], error) {
+			event, err := s.machine.SetReportInterval(ctx, input.IdempotencyKey, time.Duration(input.Body.IntervalMS)*time.Millisecond)
+			return NewResponse(client.ReportInterval{IntervalMS: event.ReportInterval.Milliseconds()}), err
+		})
+}
+
+type putVenueInput struct {
+	Idempotent
+	Body client.VenueRequest
+}
+
+func (s *Server) putVenue(ctx context.Context, input *putVenueInput) (*Response[client.Venue], error) {
+	v, err := parseVenue(input.Body)
+	if err != nil {
+		return nil, huma.Error422UnprocessableEntity(err.Error())
+	}
+	state, err := s.machine.SetVenue(ctx, input.IdempotencyKey, v, cmp.Or(venue.RadioModel(input.Body.Radio), venue.DefaultRadioModel))
+	if err != nil {
+		return nil, err
+	}
+	return NewResponse(describeVenue(state, v)), nil
+}
+
+func parseVenue(request client.VenueRequest) (*venue.Venue, error) {
+	switch {
+	case request.Encoded != nil && request.SeatsCSV == "" && request.GatewaysCSV == "":
+		v, err := venue.Decode(request.Encoded)
+		if err != nil {
+			return nil, fmt.Errorf("encoded: %w", err)
+		}
+		return v, nil
+	default:
+		return nil, errors.New("expected only encoded")
+	}
+}
+
+func describeVenue(state control.VenueState, v *venue.Venue) client.Venue {
+	return client.Venue{
+		Version:      state.Version,
+		Hash:         state.Hash.String(),
+		SeatCount:    len(v.Seats),
+		GatewayCount: len(v.Gateways),
+		Sections:     v.Sections,
+		BoundsM:      v.GetBounds().GetMeters(),
+		Radio:        client.RadioModel(state.Radio),
+	}
+}

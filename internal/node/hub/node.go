@@ -1,0 +1,106 @@
+package hub
+
+import (
+	"context"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/serinth-live/serinth/internal/api"
+	"github.com/serinth-live/serinth/internal/control"
+	"github.com/serinth-live/serinth/internal/downlink/show"
+	"github.com/serinth-live/serinth/internal/platform"
+	"github.com/serinth-live/serinth/internal/transport"
+	"github.com/serinth-live/serinth/internal/venueclock"
+)
+
+// node holds the parts of a hub that its services share.
+type node struct {
+	env      *platform.Environment
+	endpoint *transport.Endpoint
+	machine  *control.Machine
+	clock    *venueclock.Service
+	playback *show.Playback
+	api      *api.Server
+
+	workers       []worker
+	statusSources map[string]statusSource
+}
+
+type worker struct {
+	name string
+	run  func(context.Context) error
+}
+
+var serviceConstructors []func(*node) error
+
+// registerService adds a service to every hub. Constructors run before the control log is opened,
+// in no particular order, so they may register sections but must leave reading them to workers.
+func registerService(constructor func(*node) error) {
+	serviceConstructors = append(serviceConstructors, constructor)
+}
+
+// addWorker makes the hub call run on its own goroutine. An error from run stops the hub.
+func (n *node) addWorker(name string, run func(context.Context) error) {
+	n.workers = append(n.workers, worker{name, run})
+}
+
+// addLeaderWorker makes the hub call run whenever it leads the control log, with a context that ends with its leadership.
+func (n *node) addLeaderWorker(name string, run func(context.Context)) {
+	n.addWorker(name, func(ctx context.Context) error {
+		n.machine.RunWhileLeader(ctx, run)
+		return nil
+	})
+}
+
+func newNode(env *platform.Environment) (*node, error) {
+	endpoint, err := transport.Listen(env)
+	if err != nil {
+		return nil, err
+	}
+	machine := control.NewMachine(env, endpoint)
+	clock, err := venueclock.NewService(env, machine)
+	if err != nil {
+		return nil, fmt.Errorf("start the venue clock: %w", err)
+	}
+	n := &node{
+		env:           env,
+		endpoint:      endpoint,
+		machine:       machine,
+		clock:         clock,
+		playback:      show.NewPlayback(machine),
+		api:           api.NewServer(env, machine),
+		statusSources: map[string]statusSource{},
+	}
+	n.api.AddClusterOperations(n, clock)
+	n.api.AddClockOperations(clock)
+	n.api.AddCueOperations(n.playback)
+	n.api.AddFrameOperations(n.playback, clock)
+
+	n.addWorker("transport", endpoint.Serve)
+	n.addWorker("control", machine.Run)
+	n.addWorker("clock", clock.Run)
+	n.addWorker("API", n.api.Serve)
+	follower := control.NewFollower(env, endpoint)
+	n.addWorker("status", func(ctx context.Context) error { return follower.Run(ctx, n.GetStatus) })
+	for _, construct := range serviceConstructors {
+		if err := construct(n); err != nil {
+			return nil, err
+		}
+	}
+	return n, nil
+}
+
+// runWorkers runs every worker until ctx ends or one fails.
+func (n *node) runWorkers(ctx context.Context) error {
+	group, groupCtx := errgroup.WithContext(ctx)
+	for _, worker := range n.workers {
+		group.Go(func() error {
+			if err := worker.run(groupCtx); err != nil && ctx.Err() == nil {
+				return fmt.Errorf("%s: %w", worker.name, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
