@@ -3,6 +3,8 @@ package medium
 import (
 	"math"
 	"math/rand/v2"
+
+	"github.com/serinth-live/serinth/internal/venue"
 )
 
 // DeadZone is a vertical cylinder in which every link, in both directions, has an additional loss.
@@ -14,9 +16,9 @@ type DeadZone struct {
 	Active Interval
 }
 
-// Contains reports whether position is inside z.
-func (z DeadZone) Contains(position Position) bool {
-	return math.Hypot(position.X-z.X, position.Y-z.Y) <= z.Radius
+// Contains reports whether seat is inside z.
+func (z DeadZone) Contains(seat *venue.Seat) bool {
+	return math.Hypot(venue.ToMeters(seat.X)-z.X, venue.ToMeters(seat.Y)-z.Y) <= z.Radius
 }
 
 type cellDeadZone struct {
@@ -31,8 +33,8 @@ func (m *Medium) AddDeadZone(zone DeadZone) {
 	for index := range m.cells {
 		c := &m.cells[index]
 		local := cellDeadZone{active: zone.Active, threshold: uint64(zone.Loss * (1 << 32))}
-		for offset, position := range c.positions {
-			if zone.Contains(position) {
+		for offset, seat := range c.seats {
+			if zone.Contains(&m.venue.Seats[seat]) {
 				local.inside.Add(offset)
 			}
 		}

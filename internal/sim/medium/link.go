@@ -28,8 +28,16 @@ type linkGroup struct {
 	inRange Mask
 	// downlinkLost and uplinkLost contain the bands whose previous packet in that direction was lost.
 	downlinkLost, uplinkLost Mask
-	// thresholds has an element for each band of the cell, and padding to a multiple of four.
+	// thresholds is indexed by offset, and padded to a multiple of four.
 	thresholds []lossThresholds
+}
+
+func (g *linkGroup) addLink(offset int, thresholds lossThresholds) {
+	for len(g.thresholds) <= offset {
+		g.thresholds = append(g.thresholds, make([]lossThresholds, 4)...)
+	}
+	g.thresholds[offset] = thresholds
+	g.inRange.Add(offset)
 }
 
 // sampleDownlink advances the loss model of each listener by one packet and returns those that receive it.

@@ -6,16 +6,9 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+
+	"github.com/serinth-live/serinth/internal/venue"
 )
-
-// Position is a point in the venue, in metres.
-type Position struct{ X, Y, Z float64 }
-
-// GetDistance returns the distance from p to other, in metres.
-func (p Position) GetDistance(other Position) float64 {
-	x, y, z := p.X-other.X, p.Y-other.Y, p.Z-other.Z
-	return math.Sqrt(x*x + y*y + z*z)
-}
 
 // Interval is the half-open time range [Start, End).
 type Interval struct{ Start, End int64 }
@@ -28,8 +21,7 @@ func (i Interval) Overlaps(other Interval) bool { return i.Start < other.End && 
 
 // Model holds the parameters of a [Medium].
 type Model struct {
-	// GetLoss returns the probability that a link of length distanceM loses a packet. 1 means out of range.
-	GetLoss func(distanceM float64) float64
+	Radio venue.RadioModel
 	// BurstLength is the mean number of consecutive packets that a link loses.
 	BurstLength float64
 	// MaxGatewaysPerReport limits the number of gateways that receive one report.
@@ -39,11 +31,12 @@ type Model struct {
 
 // Medium is the radio channel of a set of cells.
 type Medium struct {
-	maxGatewaysPerReport int
-	random               rand.PCG
-	cells                []cell
-	cellsByGateway       [][]int
-	collisionCount       int64
+	model          Model
+	venue          *venue.Venue
+	random         rand.PCG
+	cells          []cell
+	cellsByGateway [][]int
+	collisionCount int64
 }
 
 // receptionHistorySize is the number of packets for which a cell remembers its busy receivers.
@@ -56,7 +49,7 @@ type reception struct {
 }
 
 type cell struct {
-	positions []Position
+	seats []int32
 	// links is ordered by the distance from the gateway to the cell's nearest band.
 	links     []linkGroup
 	deadZones []cellDeadZone
@@ -67,20 +60,21 @@ type cell struct {
 	busyUntil int64
 }
 
-// New returns the medium between gateways and cells, each of which lists the positions of its bands.
-// It keeps the elements of cells.
-func New(model Model, gateways []Position, cells [][]Position) (*Medium, error) {
+// New returns the medium between the gateways of v and cells, each of which lists the seat indexes
+// of its bands. It keeps v and the elements of cells.
+func New(model Model, v *venue.Venue, cells [][]int32) (*Medium, error) {
 	m := &Medium{
-		maxGatewaysPerReport: model.MaxGatewaysPerReport,
-		random:               *rand.NewPCG(model.Seed, uint64(len(cells))),
-		cells:                make([]cell, len(cells)),
-		cellsByGateway:       make([][]int, len(gateways)),
+		model:          model,
+		venue:          v,
+		random:         *rand.NewPCG(model.Seed, model.Seed),
+		cells:          make([]cell, len(cells)),
+		cellsByGateway: make([][]int, len(v.Gateways)),
 	}
-	for index, positions := range cells {
-		if len(positions) > MaxCellSize {
-			return nil, fmt.Errorf("cell %d has %d bands, limit %d", index, len(positions), MaxCellSize)
+	for index, seats := range cells {
+		if len(seats) > MaxCellSize {
+			return nil, fmt.Errorf("cell %d has %d bands, limit %d", index, len(seats), MaxCellSize)
 		}
-		m.cells[index] = cell{positions: positions, links: newLinkGroups(model, gateways, positions), busyUntil: math.MinInt64}
+		m.cells[index] = cell{seats: seats, links: m.newLinkGroups(seats), busyUntil: math.MinInt64}
 		for _, link := range m.cells[index].links {
 			m.cellsByGateway[link.gateway] = append(m.cellsByGateway[link.gateway], index)
 		}
@@ -88,43 +82,39 @@ func New(model Model, gateways []Position, cells [][]Position) (*Medium, error) 
 	return m, nil
 }
 
-func newLinkGroups(model Model, gateways, bands []Position) []linkGroup {
+func (m *Medium) newLinkGroups(seats []int32) []linkGroup {
 	var groups []linkGroup
-	distances := map[uint16]float64{}
-	for index, gateway := range gateways {
-		nearest := math.Inf(1)
-		for _, band := range bands {
-			nearest = min(nearest, gateway.GetDistance(band))
-		}
-		if len(bands) == 0 || model.GetLoss(nearest) >= 1 {
-			continue
-		}
-		group := linkGroup{gateway: uint16(index), thresholds: make([]lossThresholds, (len(bands)+3)/4*4)}
-		for offset, band := range bands {
-			if loss := model.GetLoss(gateway.GetDistance(band)); loss < 1 {
-				group.inRange.Add(offset)
-				group.thresholds[offset] = newLossThresholds(loss, model.BurstLength)
+	nearestDistances := map[uint16]float64{}
+	for gateway := range m.venue.Gateways {
+		group, nearest := linkGroup{gateway: uint16(gateway)}, math.Inf(1)
+		for offset, seat := range seats {
+			distance := venue.GetDistance(&m.venue.Seats[seat], &m.venue.Gateways[gateway])
+			if loss := m.model.Radio.GetLoss(distance); loss < 1 {
+				group.addLink(offset, newLossThresholds(loss, m.model.BurstLength))
+				nearest = min(nearest, distance)
 			}
 		}
-		distances[group.gateway] = nearest
-		groups = append(groups, group)
+		if !group.inRange.IsEmpty() {
+			groups, nearestDistances[group.gateway] = append(groups, group), nearest
+		}
 	}
-	slices.SortStableFunc(groups, func(a, b linkGroup) int { return cmp.Compare(distances[a.gateway], distances[b.gateway]) })
+	slices.SortStableFunc(groups, func(a, b linkGroup) int {
+		return cmp.Compare(nearestDistances[a.gateway], nearestDistances[b.gateway])
+	})
 	return groups
 }
 
 // GetCellsInRange returns the cells that have a band in range of gateway. The caller must not modify the result.
 func (m *Medium) GetCellsInRange(gateway int) []int { return m.cellsByGateway[gateway] }
 
-// CountGatewaysInRange returns the number of gateways in range of the band at offset in a cell.
-func (m *Medium) CountGatewaysInRange(cellIndex, offset int) int {
-	count := 0
-	for index := range m.cells[cellIndex].links {
-		if m.cells[cellIndex].links[index].inRange.Contains(offset) {
-			count++
-		}
+// GetLowestLoss returns the loss probability of the best link of the band at offset in a cell.
+func (m *Medium) GetLowestLoss(cellIndex, offset int) float64 {
+	c, lowest := &m.cells[cellIndex], 1.0
+	for index := range c.links {
+		distance := venue.GetDistance(&m.venue.Seats[c.seats[offset]], &m.venue.Gateways[c.links[index].gateway])
+		lowest = min(lowest, m.model.Radio.GetLoss(distance))
 	}
-	return count
+	return lowest
 }
 
 // GetCollisionCount returns the number of receptions that failed only because the band's receiver was busy.
@@ -169,10 +159,10 @@ func (c *cell) findLinkGroup(gateway int) *linkGroup {
 }
 
 // PropagateUplink appends to gateways those that receive a report that the band at offset in a cell
-// transmits at time at. When more than the model's limit would, the nearest are chosen.
+// transmits at time at. When more than the model's limit would, those nearest the cell are chosen.
 func (m *Medium) PropagateUplink(gateways []uint16, cellIndex, offset int, at int64) []uint16 {
 	c := &m.cells[cellIndex]
-	limit := len(gateways) + m.maxGatewaysPerReport
+	limit := len(gateways) + m.model.MaxGatewaysPerReport
 	for index := 0; index < len(c.links) && len(gateways) < limit; index++ {
 		if link := &c.links[index]; link.sampleUplink(&m.random, offset) && !c.isBlocked(&m.random, offset, at) {
 			gateways = append(gateways, link.gateway)
