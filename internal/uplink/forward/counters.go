@@ -1,0 +1,87 @@
+package forward
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/serinth-live/serinth/internal/config"
+	"github.com/serinth-live/serinth/internal/transport"
+	"github.com/serinth-live/serinth/internal/uplink/dedup"
+	"github.com/serinth-live/serinth/internal/uplink/ingest"
+)
+
+const (
+	lossCounterInterval = 200 * time.Millisecond
+	// The timeout doubles after each expiry: it is short for a failed leader, yet suits a link with seconds of delay.
+	minLossCounterTimeout = time.Second
+	maxLossCounterTimeout = 16 * time.Second
+)
+
+// runLossCounters keeps the replicated counts of dropped and refused copies current.
+func (f *Forwarder) runLossCounters(ctx context.Context) {
+	stored := dedup.LossCounters{Incarnation: rand.Uint64()}
+	timeout := minLossCounterTimeout
+	ticker := time.NewTicker(lossCounterInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		status := f.GetStatus()
+		leader, hasLeader := f.getCounterLeader()
+		if !hasLeader || status.Dropped == stored.Dropped && status.Refused == stored.Refused {
+			continue
+		}
+		counters := dedup.LossCounters{Incarnation: stored.Incarnation, Event: f.views.GetView().Event, Dropped: status.Dropped, Refused: status.Refused}
+		callCtx, cancel := context.WithTimeout(ctx, timeout)
+		_, err := transport.Call[struct{}](callCtx, f.endpoint, leader, ingest.LossCountersMethod, counters)
+		cancel()
+		if err == nil {
+			stored, timeout = counters, minLossCounterTimeout
+			continue
+		}
+		f.env.Logger.Debug("loss counters are not stored yet", "error", err)
+		if errors.Is(err, context.DeadlineExceeded) {
+			timeout = min(2*timeout, maxLossCounterTimeout)
+		}
+	}
+}
+
+func (f *Forwarder) getCounterLeader() (config.Member, bool) {
+	f.mutex.Lock()
+	leader := f.router.shards[ingest.GetCounterShard(f.env.Config.Name.Index(), len(f.router.shards))].leader
+	f.mutex.Unlock()
+	if leader == nil {
+		return config.Member{}, false
+	}
+	return f.views.GetView().GetMember(config.NewName(config.RoleAggregator, leader.aggregatorIndex))
+}
+
+var (
+	copiesDescription = prometheus.NewDesc("serinth_forward_copies_total", "Copies of reports at this gateway, by outcome.", []string{"outcome"}, nil)
+	queuedDescription = prometheus.NewDesc("serinth_forward_queued_copies", "Copies that await a final outcome.", nil, nil)
+)
+
+// statusCollector exports one consistent [Status] for each scrape.
+type statusCollector struct{ forwarder *Forwarder }
+
+func (c statusCollector) Describe(descriptions chan<- *prometheus.Desc) {
+	prometheus.DescribeByCollect(c, descriptions)
+}
+
+func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
+	status := c.forwarder.GetStatus()
+	for outcome, count := range map[string]uint64{
+		"heard": status.Heard, "acknowledged": status.Acknowledged, "refused": status.Refused,
+		"malformed": status.Malformed, "dropped": status.Dropped, "resent": status.Resent,
+	} {
+		metrics <- prometheus.MustNewConstMetric(copiesDescription, prometheus.CounterValue, float64(count), outcome)
+	}
+	metrics <- prometheus.MustNewConstMetric(queuedDescription, prometheus.GaugeValue, float64(status.Queued))
+}

@@ -1,0 +1,148 @@
+package forward
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/serinth-live/serinth/internal/config"
+	"github.com/serinth-live/serinth/internal/control"
+	"github.com/serinth-live/serinth/internal/platform"
+	"github.com/serinth-live/serinth/internal/transport"
+	"github.com/serinth-live/serinth/internal/uplink/ingest"
+	"github.com/serinth-live/serinth/radio"
+)
+
+// DefaultFlushInterval is how often a gateway sends its copies. It trades lag against the aggregators' CPU time.
+const DefaultFlushInterval = 50 * time.Millisecond
+
+// Views supplies the cluster's membership and event. A [control.Follower] implements it.
+type Views interface {
+	GetView() *control.View
+	Changed() <-chan struct{}
+}
+
+// Options configures a [Forwarder]. The zero value is valid.
+type Options struct {
+	Observer Observer
+	// GetVenueTime aligns the flushes of all gateways, so that each interval needs only one commit.
+	// Correctness does not depend on its values.
+	GetVenueTime func() radio.VenueTime
+	// FlushInterval defaults to DefaultFlushInterval.
+	FlushInterval time.Duration
+}
+
+// Forwarder delivers the reports that a gateway hears to the aggregators. It is safe for concurrent use.
+type Forwarder struct {
+	env      *platform.Environment
+	endpoint *transport.Endpoint
+	views    Views
+	options  Options
+	// startedAt is the origin of the router's time. Timeouts use the runtime's clock, as timers do.
+	startedAt time.Time
+
+	mutex       sync.Mutex
+	router      *router
+	connections map[*link]*connection
+}
+
+// New returns a forwarder for the gateway of env. It queues copies from now on, and sends them while Run runs.
+func New(env *platform.Environment, endpoint *transport.Endpoint, views Views, options Options) *Forwarder {
+	options.FlushInterval = cmp.Or(options.FlushInterval, DefaultFlushInterval)
+	if options.GetVenueTime == nil {
+		options.GetVenueTime = func() radio.VenueTime { return radio.VenueTime(env.Clock.Now()) }
+	}
+	f := &Forwarder{
+		env: env, endpoint: endpoint, views: views, options: options, startedAt: time.Now(),
+		router: newRouter(env.Config.Cluster.ShardCount, options.Observer), connections: map[*link]*connection{},
+	}
+	env.Metrics.MustRegister(statusCollector{f})
+	return f
+}
+
+func (f *Forwarder) getElapsed() time.Duration { return time.Since(f.startedAt) }
+
+// Add queues the packets that the radio heard. It borrows them and never blocks on the network.
+func (f *Forwarder) Add(packets [][]byte) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.router.addPackets(packets)
+}
+
+// GetStatus returns the counts of this run.
+func (f *Forwarder) GetStatus() Status {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.router.getStatus()
+}
+
+// Flush sends what is queued without waiting for the flush interval, and closes stalled connections.
+func (f *Forwarder) Flush() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	now := f.getElapsed()
+	f.router.flush(now)
+	for link, connection := range f.connections {
+		if link.isStalled(now) {
+			connection.close(errStalled)
+		} else if len(link.outbox) > 0 {
+			connection.wakeWriter()
+		}
+	}
+}
+
+// Run connects to the aggregators and forwards copies until ctx ends, and then returns nil.
+func (f *Forwarder) Run(ctx context.Context) error {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	workers.Go(func() { f.runFlushes(ctx) })
+	workers.Go(func() { f.runLossCounters(ctx) })
+	streams := map[config.Member]context.CancelFunc{}
+	for {
+		changed := f.views.Changed()
+		aggregators := f.views.GetView().Aggregators
+		for aggregator, cancel := range streams {
+			if !slices.Contains(aggregators, aggregator) {
+				cancel()
+				delete(streams, aggregator)
+			}
+		}
+		for _, aggregator := range aggregators {
+			if streams[aggregator] == nil {
+				streamCtx, cancel := context.WithCancel(ctx)
+				streams[aggregator] = cancel
+				workers.Go(func() { f.endpoint.Maintain(streamCtx, aggregator, ingest.Service, f.runConnection) })
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-changed:
+		}
+	}
+}
+
+func (f *Forwarder) runFlushes(ctx context.Context) {
+	timer := time.NewTimer(0)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-timer.C:
+			f.Flush()
+			timer.Reset(getFlushDelay(f.options.GetVenueTime(), f.options.FlushInterval))
+		}
+	}
+}
+
+// getFlushDelay returns the time until the next multiple of interval. It skips one that is
+// very near, which is the one just served if the timer fired early by the venue clock.
+func getFlushDelay(now radio.VenueTime, interval time.Duration) time.Duration {
+	delay := interval - (time.Duration(now)%interval+interval)%interval
+	if delay < interval/8 {
+		delay += interval
+	}
+	return delay
+}

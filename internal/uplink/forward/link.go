@@ -1,0 +1,124 @@
+package forward
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/serinth-live/serinth/internal/uplink/ingest"
+)
+
+// minStallTimeout is how long a link with unanswered batches may be silent, beyond a few round trips.
+// It does not bound failover, which follows the other replicas' routes. It replaces a connection
+// whose peer has vanished, or whose TCP retransmissions have backed off during a partition.
+const minStallTimeout = 2 * time.Second
+
+// sentBatch is a batch that awaits its verdicts.
+type sentBatch struct {
+	chunk
+	copyCount int
+	// isRerouted means that the copies went back to the queue. The batch still uses credit, but its verdicts are ignored.
+	isRerouted bool
+}
+
+// link is the router's record of one connection to an aggregator.
+type link struct {
+	aggregatorIndex int
+	routes          ingest.Routes
+	batches         map[uint32]sentBatch
+	usedCredit      int
+	// outbox holds the batches that the connection has yet to write.
+	outbox []ingest.Batch
+
+	stallTimeout time.Duration
+	// lastProgressAt is the time of the last answer, or of the first batch after an idle period.
+	lastProgressAt time.Duration
+}
+
+// hasCredit reports whether l, which may be nil, can take c.
+func (l *link) hasCredit(c chunk) bool {
+	return l != nil && l.usedCredit+ingest.GetBatchCost(c.getCopyCount()) <= l.routes.Credit
+}
+
+func (l *link) addBatch(now time.Duration, batchID uint32, c chunk) {
+	if len(l.batches) == 0 {
+		l.lastProgressAt = now
+	}
+	l.batches[batchID] = sentBatch{chunk: c, copyCount: c.getCopyCount()}
+	l.usedCredit += ingest.GetBatchCost(c.getCopyCount())
+	l.outbox = append(l.outbox, ingest.Batch{ID: batchID, Shard: c.shard, Copies: c.copies})
+}
+
+func (l *link) removeBatch(now time.Duration, batchID uint32) {
+	l.usedCredit -= ingest.GetBatchCost(l.batches[batchID].copyCount)
+	l.lastProgressAt = now
+	delete(l.batches, batchID)
+}
+
+func (l *link) isStalled(now time.Duration) bool {
+	return len(l.batches) > 0 && now-l.lastProgressAt > l.stallTimeout
+}
+
+// addLink registers a connection, which must then be given its routes. It replaces any other to the same aggregator.
+func (r *router) addLink(aggregatorIndex int, roundTrip time.Duration) *link {
+	if previous := r.links[aggregatorIndex]; previous != nil {
+		r.removeLink(previous)
+	}
+	added := &link{aggregatorIndex: aggregatorIndex, batches: map[uint32]sentBatch{}, stallTimeout: minStallTimeout + 4*roundTrip}
+	r.links[aggregatorIndex] = added
+	return added
+}
+
+// removeLink returns the link's unanswered copies to the queue.
+func (r *router) removeLink(removed *link) {
+	if r.links[removed.aggregatorIndex] != removed {
+		return
+	}
+	delete(r.links, removed.aggregatorIndex)
+	r.rerouteBatches(removed, func(int) bool { return true })
+	r.updateLeaders()
+}
+
+// handleRoutes reports whether a shard has a new leader, which is a reason to flush at once.
+func (r *router) handleRoutes(from *link, routes ingest.Routes) bool {
+	from.routes = routes
+	return r.updateLeaders()
+}
+
+// updateLeaders derives each shard's leader from the current routes alone, so that nothing stale outlives a connection.
+func (r *router) updateLeaders() (hasNewLeader bool) {
+	newest := make([]ingest.ShardLeader, len(r.shards))
+	for _, announcer := range r.links {
+		for _, leader := range announcer.routes.Leaders {
+			if leader.Shard < len(newest) && leader.Term > newest[leader.Shard].Term {
+				newest[leader.Shard] = leader
+			}
+		}
+	}
+	for index := range r.shards {
+		shard := &r.shards[index]
+		var leader *link
+		if newest[index].Term > 0 {
+			leader = r.links[newest[index].AggregatorIndex]
+		}
+		if leader != nil && (leader != shard.leader || newest[index].Term != shard.term) {
+			hasNewLeader, shard.backlogResumesAt = true, 0
+		}
+		shard.leader, shard.term = leader, newest[index].Term
+	}
+	if hasNewLeader {
+		for _, former := range r.links {
+			r.rerouteBatches(former, func(shard int) bool { return r.shards[shard].leader != nil && r.shards[shard].leader != former })
+		}
+	}
+	return hasNewLeader
+}
+
+func (r *router) rerouteBatches(from *link, isSelected func(shard int) bool) {
+	for _, batchID := range slices.Sorted(maps.Keys(from.batches)) {
+		if batch := from.batches[batchID]; !batch.isRerouted && isSelected(batch.shard) {
+			r.requeueChunk(batch.chunk)
+			from.batches[batchID] = sentBatch{copyCount: batch.copyCount, isRerouted: true}
+		}
+	}
+}

@@ -1,0 +1,190 @@
+package forward
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/serinth-live/serinth/internal/uplink/dedup"
+	"github.com/serinth-live/serinth/internal/uplink/ingest"
+	"github.com/serinth-live/serinth/radio"
+)
+
+const (
+	// QueueCapacity is the number of copies that a gateway keeps: 4 MiB, or 26 s at 5,000 copies a second.
+	// On overflow the oldest backlog is dropped, since later reports repeat its shakes.
+	QueueCapacity = 1 << 17
+	// backlogQuota limits the backlog that one flush sends to one shard, so that a recovery is not a flood.
+	backlogQuota = 2 * ingest.MaxBatchSize
+	// overloadBackoff is how long a shard's backlog is not sent after VerdictRetryLater.
+	overloadBackoff = 250 * time.Millisecond
+)
+
+// shardState is the queue and the route of one shard.
+type shardState struct {
+	shardQueue
+	// leader is nil while no connected aggregator is known to lead the shard.
+	leader           *link
+	term             uint64
+	backlogResumesAt time.Duration
+}
+
+// router decides which copies go to which aggregator, and accounts for each of them.
+type router struct {
+	observer Observer
+	shards   []shardState
+	links    map[int]*link // By aggregator index.
+	counts   [outcomeCount]uint64
+
+	malformedCount, resentCount uint64
+	nextBatchID                 uint32
+	heardBuffer                 []byte
+}
+
+func newRouter(shardCount int, observer Observer) *router {
+	return &router{observer: observer, shards: make([]shardState, shardCount), links: map[int]*link{}}
+}
+
+func (r *router) getQueuedCount() int {
+	return int(r.counts[Heard] - r.counts[Acknowledged] - r.counts[Refused] - r.counts[Dropped])
+}
+
+func (r *router) getStatus() Status {
+	status := Status{
+		Heard: r.counts[Heard] + r.malformedCount, Acknowledged: r.counts[Acknowledged], Refused: r.counts[Refused] + r.malformedCount,
+		Malformed: r.malformedCount, Dropped: r.counts[Dropped], Queued: r.getQueuedCount(), Resent: r.resentCount,
+	}
+	for index := range r.shards {
+		if r.shards[index].leader == nil {
+			status.UnroutedShards++
+		}
+	}
+	return status
+}
+
+func (r *router) recordOutcome(outcome Outcome, copies []byte) {
+	r.counts[outcome] += uint64(len(copies) / radio.ReportSize)
+	if r.observer != nil && len(copies) > 0 {
+		r.observer.Observe(outcome, copies)
+	}
+}
+
+// addPackets queues what the radio heard. It borrows packets.
+func (r *router) addPackets(packets [][]byte) {
+	for len(packets) > 0 {
+		heard := r.heardBuffer[:0]
+		for ; len(packets) > 0 && len(heard) < ingest.MaxBatchSize*radio.ReportSize; packets = packets[1:] {
+			if len(packets[0]) == radio.ReportSize {
+				heard = append(heard, packets[0]...)
+			} else {
+				r.malformedCount++
+			}
+		}
+		r.heardBuffer = heard
+		r.addCopies(heard)
+	}
+}
+
+func (r *router) addCopies(copies []byte) {
+	serial := r.counts[Heard]
+	r.recordOutcome(Heard, copies)
+	for r.getQueuedCount() > QueueCapacity {
+		if !r.dropOldestBacklog() {
+			keptSize := len(copies) - (r.getQueuedCount()-QueueCapacity)*radio.ReportSize
+			r.recordOutcome(Dropped, copies[keptSize:])
+			copies = copies[:keptSize]
+		}
+	}
+	for ; len(copies) > 0; copies = copies[radio.ReportSize:] {
+		shard := dedup.GetShard((*radio.RawReport)(copies).BandID(), len(r.shards))
+		r.shards[shard].addCopy(shard, serial, copies[:radio.ReportSize])
+	}
+}
+
+func (r *router) dropOldestBacklog() bool {
+	var oldest *shardState
+	for index := range r.shards {
+		shard := &r.shards[index]
+		if len(shard.backlog) > 0 && (oldest == nil || shard.backlog[0].serial < oldest.backlog[0].serial) {
+			oldest = shard
+		}
+	}
+	if oldest != nil {
+		r.recordOutcome(Dropped, oldest.removeBacklog(0).copies)
+	}
+	return oldest != nil
+}
+
+// flush moves copies to the outboxes of the links, within their credit: all fresh copies first,
+// then the backlog from newest to oldest, with the shards taking turns.
+func (r *router) flush(now time.Duration) {
+	for index := range r.shards {
+		shard := &r.shards[index]
+		for _, fresh := range shard.takeFresh() {
+			if shard.leader.hasCredit(fresh) {
+				r.sendChunk(now, shard.leader, fresh)
+			} else {
+				shard.addBacklog(fresh)
+			}
+		}
+	}
+	sentCounts := make([]int, len(r.shards))
+	for hasSent := true; hasSent; {
+		hasSent = false
+		for index := range r.shards {
+			shard := &r.shards[index]
+			newest := len(shard.backlog) - 1
+			if newest < 0 || now < shard.backlogResumesAt || sentCounts[index] >= backlogQuota || !shard.leader.hasCredit(shard.backlog[newest]) {
+				continue
+			}
+			sentCounts[index] += shard.backlog[newest].getCopyCount()
+			r.sendChunk(now, shard.leader, shard.removeBacklog(newest))
+			hasSent = true
+		}
+	}
+}
+
+func (r *router) sendChunk(now time.Duration, to *link, c chunk) {
+	r.nextBatchID++
+	to.addBatch(now, r.nextBatchID, c)
+}
+
+// handleVerdicts settles a batch. After an error the batch is still in flight, and the link must be closed.
+func (r *router) handleVerdicts(now time.Duration, from *link, batchID uint32, runs []ingest.VerdictRun) error {
+	batch, exists := from.batches[batchID]
+	answeredCount := 0
+	for _, run := range runs {
+		answeredCount += run.CopyCount
+	}
+	if !exists || answeredCount != batch.copyCount {
+		return fmt.Errorf("aggregator answered %d copies of batch %d, which has %d in flight", answeredCount, batchID, batch.copyCount)
+	}
+	from.removeBatch(now, batchID)
+	if batch.isRerouted {
+		return nil
+	}
+	retried, remaining := chunk{shard: batch.shard, serial: batch.serial}, batch.copies
+	for _, run := range runs {
+		copies := remaining[:run.CopyCount*radio.ReportSize]
+		remaining = remaining[len(copies):]
+		switch {
+		case run.Verdict == dedup.VerdictAcknowledged:
+			r.recordOutcome(Acknowledged, copies)
+		case run.Verdict.IsRetryable():
+			retried.copies = append(retried.copies, copies...)
+			if run.Verdict == dedup.VerdictRetryLater {
+				r.shards[batch.shard].backlogResumesAt = now + overloadBackoff
+			}
+		default:
+			r.recordOutcome(Refused, copies)
+		}
+	}
+	if len(retried.copies) > 0 {
+		r.requeueChunk(retried)
+	}
+	return nil
+}
+
+func (r *router) requeueChunk(c chunk) {
+	r.resentCount += uint64(c.getCopyCount())
+	r.shards[c.shard].addBacklog(c)
+}
