@@ -1,0 +1,75 @@
+package placement
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+
+	"golang.org/x/sys/unix"
+)
+
+// Loopback is the host of a run on one machine.
+const Loopback = "127.0.0.1"
+
+// Reserved ports lie below the kernel's default ephemeral range, which starts at 32768,
+// so that no outgoing socket takes the UDP port of a node while the node is down.
+const (
+	firstReservablePort = 17_000
+	reservablePortCount = 15_000
+	maxReserveAttempts  = 1000
+)
+
+// Reservation holds free loopback ports for a run, also while their nodes are not running.
+//
+// Each port is held by a TCP socket that is bound but does not listen. It binds without SO_REUSEADDR,
+// which fails if any other socket has the port, and sets the option afterwards, which lets a node listen.
+type Reservation struct {
+	sockets []int
+}
+
+// Allocate reserves one more port for both TCP and UDP. It is a [PortAllocator] for [Loopback].
+func (r *Reservation) Allocate(string) (int, error) {
+	var err error
+	for range maxReserveAttempts {
+		port := firstReservablePort + rand.IntN(reservablePortCount)
+		if err = r.reservePort(port); err == nil {
+			return port, nil
+		}
+	}
+	return 0, fmt.Errorf("find a free port in %d attempts: %w", maxReserveAttempts, err)
+}
+
+func (r *Reservation) reservePort(port int) error {
+	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	if err := bindExclusively(socket, port); err != nil {
+		return errors.Join(err, unix.Close(socket))
+	}
+	r.sockets = append(r.sockets, socket)
+	return nil
+}
+
+func bindExclusively(socket, port int) error {
+	address := [4]byte{127, 0, 0, 1}
+	if err := unix.Bind(socket, &unix.SockaddrInet4{Addr: address, Port: port}); err != nil {
+		return err
+	}
+	probe, err := net.ListenUDP("udp", &net.UDPAddr{IP: address[:], Port: port})
+	if err != nil {
+		return err
+	}
+	return errors.Join(probe.Close(), unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1))
+}
+
+// Close releases all ports.
+func (r *Reservation) Close() error {
+	var err error
+	for _, socket := range r.sockets {
+		err = errors.Join(err, unix.Close(socket))
+	}
+	r.sockets = nil
+	return err
+}
