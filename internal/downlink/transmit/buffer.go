@@ -2,6 +2,7 @@ package transmit
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/serinth-live/serinth/internal/downlink/feed"
@@ -46,9 +47,10 @@ type buffer struct {
 
 	// epoch is that of the frames being handed off, or 0 while the clock is not synchronised.
 	epoch uint32
-	// The frames from firstOpenFrame to just before nextFrame have reached their hand-off time
-	// and are not yet accounted for. All earlier frames are.
-	firstOpenFrame, nextFrame uint32
+	// nextFrame is the first frame that has not reached its hand-off time.
+	nextFrame uint32
+	// awaitedFrames were absent at their hand-off times and still have slots ahead. There are at most two.
+	awaitedFrames []uint32
 	// minRevision is the highest revision sent in this epoch. A later frame with a lower one is stale.
 	minRevision uint32
 }
@@ -104,31 +106,31 @@ func (b *buffer) collect(dst []radio.Transmission, now venueclock.Reading) (_ []
 		return dst, isNewFrame
 	}
 	if now.Epoch != b.epoch {
-		b.epoch, b.firstOpenFrame, b.nextFrame, b.minRevision = now.Epoch, current, current, 0
+		b.epoch, b.nextFrame, b.awaitedFrames, b.minRevision = now.Epoch, current, nil, 0
 	}
-	if oldest := current - min(current, feed.MaxBufferedFrameCount); b.firstOpenFrame < oldest {
-		b.countUnsent(&b.counters.OverdueTilePackets, oldest-b.firstOpenFrame) // The process was suspended.
-		b.firstOpenFrame = oldest
-	}
-	for number := b.firstOpenFrame; number <= current; number++ {
-		frame := b.getFrame(number)
-		switch {
-		case frame != nil && !frame.isSent:
+	b.awaitedFrames = slices.DeleteFunc(b.awaitedFrames, func(number uint32) bool {
+		if frame := b.getFrame(number); frame != nil {
 			dst = b.sendFrame(dst, frame, now)
-		case frame != nil:
-		case !hasWindowEnded(number, now.Time):
-			continue // It may still arrive.
-		case number != b.firstOpenFrame:
-		case number < b.nextFrame:
+		} else if hasWindowEnded(number, now.Time) {
 			b.countUnsent(&b.counters.MissingTilePackets, 1)
-		default: // Nothing looked for it in time, and it may be waiting in a socket.
-			b.countUnsent(&b.counters.OverdueTilePackets, 1)
+		} else {
+			return false
 		}
-		if number == b.firstOpenFrame {
-			b.firstOpenFrame++
+		return true
+	})
+	// If the process was suspended, the frames that it skipped may be waiting in a socket: they are not missing.
+	if firstOnAir := radio.GetFrameAt(now.Time.Add(plan.WindowLead)); b.nextFrame < firstOnAir {
+		b.countUnsent(&b.counters.OverdueTilePackets, firstOnAir-b.nextFrame)
+		b.nextFrame = firstOnAir
+	}
+	for ; b.nextFrame <= current; b.nextFrame++ {
+		isNewFrame = true
+		if frame := b.getFrame(b.nextFrame); frame != nil {
+			dst = b.sendFrame(dst, frame, now)
+		} else if b.counters.SentTilePackets > 0 {
+			b.awaitedFrames = append(b.awaitedFrames, b.nextFrame)
 		}
 	}
-	isNewFrame, b.nextFrame = current >= b.nextFrame, max(b.nextFrame, current+1)
 	return dst, isNewFrame
 }
 
@@ -139,6 +141,9 @@ func (b *buffer) countUnsent(counter *uint64, frameCount uint32) {
 }
 
 func (b *buffer) sendFrame(dst []radio.Transmission, frame *bufferedFrame, now venueclock.Reading) []radio.Transmission {
+	if frame.isSent { // The clock was resynchronised to an earlier time.
+		return dst
+	}
 	frame.isSent, b.minRevision = true, frame.Revision
 	unsentCounter := &b.counters.OverdueTilePackets
 	if frame.isLate {
