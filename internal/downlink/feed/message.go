@@ -130,7 +130,8 @@ func parseFrame(payload []byte) (Frame, error) {
 	}
 	getField := func(index int) uint32 { return binary.LittleEndian.Uint32(payload[4*index:]) }
 	frame := Frame{FrameHeader{getField(0), getField(1), getField(2), getField(3)}, payload[frameHeaderSize:]}
-	for rest, isValid := frame.Body, true; len(rest) > 0; {
+	for rest := frame.Body; len(rest) > 0; {
+		var isValid bool
 		if _, rest, isValid = cutPacket(rest); !isValid {
 			return Frame{}, errMalformed
 		}

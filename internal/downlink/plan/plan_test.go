@@ -39,9 +39,12 @@ func newUnevenInput(t testing.TB) Input {
 	return input
 }
 
+// computePlan uses a shorter search than Compute, which takes 15 times as long under the race detector.
 func computePlan(t testing.TB, input Input) *Plan {
 	t.Helper()
-	p, err := Compute(t.Context(), input)
+	search := defaultSearch
+	search.stepsPerCell = 600
+	p, err := compute(t.Context(), input, search)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -76,7 +79,7 @@ func TestPlanToleratesAnyGatewayOutage(t *testing.T) {
 		minShare, minShareInOutage float64
 	}{
 		{"bowl", newInput(t, venue.ArenaLayout), 0.9999, 0.997},
-		{"uneven", newUnevenInput(t), 0.999, 0.9},
+		{"uneven", newUnevenInput(t), 0.9999, 0.98},
 		{"small", newInput(t, smallLayout), 0.999999, 0.9999},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -94,6 +97,7 @@ func TestPlanToleratesAnyGatewayOutage(t *testing.T) {
 }
 
 func TestSaturatedTilesNeverShareSlot(t *testing.T) {
+	t.Parallel()
 	input := newInput(t, smallLayout)
 	input.Model.Loss, input.Venue.Gateways = 0.7, slices.Repeat(input.Venue.Gateways, 6)
 	if distance := getMinSlotDistance(computePlan(t, input)); distance != 1 {
@@ -229,7 +233,10 @@ func BenchmarkCompute(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			var p *Plan
 			for b.Loop() {
-				p = computePlan(b, input)
+				var err error
+				if p, err = Compute(b.Context(), input); err != nil {
+					b.Fatal(err)
+				}
 			}
 			forecast := p.GetForecast(input)
 			b.ReportMetric(1e6*(1-forecast.OnTimeShare), "miss-ppm")
