@@ -1,0 +1,36 @@
+package radiolink
+
+import (
+	"github.com/serinth-live/serinth/internal/uplink/forward"
+	"github.com/serinth-live/serinth/radio"
+)
+
+var _ forward.Observer = (*Radio)(nil)
+
+// Observe implements [forward.Observer]. It writes each report's outcome to the socket of the band's crowd.
+func (r *Radio) Observe(outcome forward.Outcome, reports []byte) {
+	if outcome == forward.Heard && r.options.UplinkChannels == 0 {
+		return // Without collisions, the crowd already knows which copies this gateway hears.
+	}
+	const maxBatchSize = maxPayloadSize / 2
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for len(reports) > 0 {
+		batch := reports[:min(len(reports), maxBatchSize)]
+		reports = reports[len(batch):]
+		for index := range r.crowds {
+			r.crowds[index].payload = append(r.crowds[index].payload[:0], byte(outcome))
+		}
+		for ; len(batch) >= radio.ReportSize; batch = batch[radio.ReportSize:] {
+			index, isKnown := r.crowdByBand[(*radio.RawReport)(batch).BandID()]
+			if !isKnown {
+				r.status.LostOutcomes++
+				continue
+			}
+			crowd := &r.crowds[index]
+			crowd.payload = append(crowd.payload, batch[:radio.ReportSize]...)
+			crowd.itemCount++
+		}
+		r.status.LostOutcomes += r.sendPayloads(kindOutcomes)
+	}
+}
