@@ -75,6 +75,8 @@ func ParseSeats(fileName string, reader io.Reader, options ImportOptions) (*Venu
 		seat := Seat{Section: sectionIndexes[name], Row: fields[rowField], Seat: fields[seatField]}
 		if name == "" {
 			return errors.New("section is empty")
+		} else if seat.Row == "" && seat.Seat == "" && summaryPattern.MatchString(name) {
+			return newSummaryRowError(name)
 		}
 		// The positions of a standing area have no seat label.
 		if firstLine, isDuplicate := labelLines[seat]; isDuplicate && seat.Seat != "" {
@@ -126,6 +128,8 @@ func ParseGateways(fileName string, reader io.Reader, options ImportOptions) ([]
 		gateway := &gateways[index]
 		if gateway.ID = fields[idField]; gateway.ID == "" {
 			return errors.New("gateway_id is empty")
+		} else if summaryPattern.MatchString(gateway.ID) {
+			return newSummaryRowError(gateway.ID)
 		}
 		if firstLine, isDuplicate := idLines[gateway.ID]; isDuplicate {
 			return fmt.Errorf("duplicate gateway_id: %q is also on line %d", gateway.ID, firstLine)
@@ -138,6 +142,10 @@ func ParseGateways(fileName string, reader io.Reader, options ImportOptions) ([]
 		return nil, err
 	}
 	return gateways, nil
+}
+
+func newSummaryRowError(label string) error {
+	return fmt.Errorf("%q looks like a summary row; delete the row or change its label", label)
 }
 
 // parsePosition converts the coordinate fields of a row. An empty z is 0.

@@ -21,11 +21,11 @@ type notation struct {
 }
 
 func newNotation(decimalMark, groupMark string) *notation {
-	const template = `^[-+−]?(?:(?:\d+|[1-9]\d{0,2}(?:[G '’\x{a0}\x{202f}]\d{3})+)(?:[D]\d*)?|[D]\d+)(?:[eE][-+]?\d+)?$`
+	const template = `^[-+−]?(?:(?:\d+|[1-9]\d{0,2}(?:[G '’\x{202f}]\d{3})+)(?:[D]\d*)?|[D]\d+)(?:[eE][-+]?\d+)?$`
 	return &notation{
 		decimalMark: decimalMark,
 		pattern:     regexp.MustCompile(strings.NewReplacer("D", decimalMark, "G", groupMark).Replace(template)),
-		toPlain:     strings.NewReplacer(decimalMark, ".", groupMark, "", " ", "", "'", "", "’", "", "\u00a0", "", "\u202f", "", "−", "-"),
+		toPlain:     strings.NewReplacer(decimalMark, ".", groupMark, "", " ", "", "'", "", "’", "", "\u202f", "", "−", "-"),
 	}
 }
 
@@ -33,7 +33,7 @@ var pointNotation, commaNotation = newNotation(".", ","), newNotation(",", ".")
 
 // normalize returns text in the syntax of strconv.ParseFloat, or "" if it is not a number in this notation.
 func (n *notation) normalize(text string) string {
-	// Most values are only digits around a decimal mark, and the pattern is 20 times slower than this test.
+	// Most values are only digits around a decimal mark, and the pattern is much slower than this test.
 	whole, fraction, hasMark := strings.Cut(strings.TrimPrefix(text, "-"), n.decimalMark)
 	switch {
 	case isDigits(whole) && (!hasMark || isDigits(fraction)):

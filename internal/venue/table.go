@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -18,7 +19,11 @@ import (
 // MaxFileSize is the largest seat or gateway file, in bytes of UTF-8.
 const MaxFileSize = 256 << 20
 
-var newlineReplacer = strings.NewReplacer("\r\n", "\n", "\r", "\n")
+// spaceReplacer unifies line ends, and replaces the no-break space, which nobody types in a label.
+var spaceReplacer = strings.NewReplacer("\r\n", "\n", "\r", "\n", "\u00a0", " ")
+
+// summaryPattern matches the label of a row of sums.
+var summaryPattern = regexp.MustCompile(`(?i)^(grand |sub-?)?(totals?|sum|average):?$`)
 
 // table holds the fields of a CSV file that belong to known columns, trimmed and in the columns' order.
 type table struct {
@@ -30,7 +35,7 @@ type table struct {
 }
 
 // readTable reads the coordinate columns and then otherColumns. It skips only rows that cannot be a
-// record: those above the header, empty ones, comments and repetitions of the header.
+// record: those above the header, empty ones, comments, a row of units and repetitions of the header.
 func readTable(fileName string, reader io.Reader, options ImportOptions, maxRowCount int, otherColumns ...column) (*table, error) {
 	text, err := readText(reader, options)
 	if err != nil {
@@ -39,11 +44,6 @@ func readTable(fileName string, reader io.Reader, options ImportOptions, maxRowC
 	t := &table{fileName: fileName, columns: slices.Concat(coordinateColumns, otherColumns)}
 	if t.header, text, err = findHeader(text, t.columns); err != nil {
 		return nil, t.wrapError(t.line, err)
-	}
-	for i, unit := range t.units {
-		if unit != "" && options.Unit != "" && unit != options.Unit {
-			return nil, t.wrapError(t.line, fmt.Errorf("column %q contradicts the unit option %s", t.titles[t.indexes[i]], options.Unit))
-		}
 	}
 	records := newRecordReader(text, t.separator)
 	for {
@@ -59,6 +59,11 @@ func readTable(fileName string, reader io.Reader, options ImportOptions, maxRowC
 		}
 		if len(t.lines) > maxRowCount {
 			return nil, t.wrapError(t.line+line, fmt.Errorf("more than %d rows", maxRowCount))
+		}
+	}
+	for i, unit := range t.units {
+		if unit != "" && options.Unit != "" && unit != options.Unit {
+			return nil, t.wrapError(t.line, fmt.Errorf("the unit of %s is %s, which contradicts the unit option %s", t.columns[i].name, unit, options.Unit))
 		}
 	}
 	if len(t.lines) == 0 {
@@ -77,7 +82,7 @@ func readText(reader io.Reader, options ImportOptions) (string, error) {
 	if size > MaxFileSize {
 		return "", fmt.Errorf("the file is larger than %d MiB", MaxFileSize>>20)
 	}
-	return newlineReplacer.Replace(text.String()), err
+	return spaceReplacer.Replace(text.String()), err
 }
 
 // isPadding matches white space and the invisible characters that copying and pasting leaves behind.
@@ -95,6 +100,8 @@ func (t *table) addRecord(record []string, line int) error {
 	record = record[:usedCount]
 	switch {
 	case usedCount == 0, usedCount == 1 && strings.HasPrefix(record[0], "#"), t.isHeaderRepeated(record):
+		return nil
+	case len(t.lines) == 0 && t.takeUnits(record):
 		return nil
 	case usedCount > len(t.titles):
 		return fmt.Errorf("the row has %d fields and the header has %d; quote any value that contains %q", usedCount, len(t.titles), t.separator)
@@ -114,6 +121,21 @@ func (t *table) addRecord(record []string, line int) error {
 	}
 	t.lines = append(t.lines, line)
 	return nil
+}
+
+// takeUnits reports whether record has units in place of x and y, and if so keeps them.
+func (t *table) takeUnits(record []string) bool {
+	var units [3]string
+	for axis, index := range t.indexes[:len(units)] {
+		if index >= 0 && index < len(record) {
+			units[axis] = unitSpellings[normalizeTitle(record[index])]
+		}
+	}
+	if units[0] == "" || units[1] == "" {
+		return false
+	}
+	copy(t.units, units[:])
+	return true
 }
 
 func (t *table) isHeaderRepeated(record []string) bool {
