@@ -34,7 +34,7 @@ func (r *Renderer) GetSeatCount() int { return len(r.geometry.seats) }
 // frame cannot be rendered by this hub, which must send nothing for it.
 func (r *Renderer) Prepare(timeline *show.Timeline, frame uint32) (*Scene, error) {
 	entry := timeline.GetEntry(frame)
-	scene := &Scene{geometry: r.geometry, master: entry.Master.GetLevel(frame)}
+	scene := &Scene{geometry: r.geometry, frame: frame, master: entry.Master.GetLevel(frame)}
 	if entry.IsBlackout {
 		return scene, nil
 	}
@@ -46,7 +46,7 @@ func (r *Renderer) Prepare(timeline *show.Timeline, frame uint32) (*Scene, error
 		prepared := preparedCue{level: cue.Level.GetLevel(frame), isExclusive: cue.Look.IsExclusive}
 		for i := range layers {
 			at := moment{frame: frame, elapsed: frame - cue.StartFrame, seed: cue.Seed + uint32(i), standings: entry.Standings}
-			prepared.layers = append(prepared.layers, preparedLayer{&layers[i], layers[i].effect(at)})
+			prepared.layers = append(prepared.layers, preparedLayer{&layers[i], layers[i].effect(at), at.seed})
 		}
 		scene.cues = append(scene.cues, prepared)
 	}
@@ -64,6 +64,7 @@ func (r *Renderer) RenderSeats(timeline *show.Timeline, frame uint32, seats []in
 
 // layer is a show.Layer compiled for one venue.
 type layer struct {
+	source  *show.Layer
 	effect  effect
 	mask    []bool // For each section, whether the layer covers it; nil for the whole venue.
 	opacity show.Level
@@ -86,6 +87,7 @@ func (r *Renderer) compileLook(look *show.Look) ([]layer, error) {
 			return nil, fmt.Errorf("effect %q is unknown to this build", source.Effect)
 		}
 		layers[i] = layer{
+			source:   source,
 			effect:   newEffect(r.geometry, &source.Params),
 			mask:     r.geometry.buildMask(source.Sections),
 			opacity:  source.GetOpacity(),

@@ -19,6 +19,7 @@ var chunkBufferPool = sync.Pool{New: func() any { return new(chunkBuffers) }}
 // Scene is one frame, ready to render.
 type Scene struct {
 	geometry *geometry
+	frame    uint32
 	cues     []preparedCue
 	master   show.Level
 }
@@ -32,6 +33,17 @@ type preparedCue struct {
 type preparedLayer struct {
 	*layer
 	shade shader
+	seed  uint32
+}
+
+// GetPlainLayer reports whether the output is one effect, unmodified. If so, it returns the effect's
+// layer, its seed and the frame that it is evaluated at.
+func (s *Scene) GetPlainLayer() (layer *show.Layer, seed, frame uint32, isPlain bool) {
+	if len(s.cues) != 1 || len(s.cues[0].layers) != 1 || min(s.master, s.cues[0].level) < show.FullLevel {
+		return nil, 0, 0, false
+	}
+	only := s.cues[0].layers[0]
+	return only.source, only.seed, s.frame, only.isDirect
 }
 
 // Render writes the colour of seats[i] to rgb[3*i:3*i+3]. It does not allocate.

@@ -34,6 +34,8 @@ func newText(g *geometry, params *show.Params) effect {
 	columnCount := max(height*p.width/p.height, 8*int64(show.Font.Advance))
 	if speed == 0 {
 		columnCount = max(columnCount, width)
+	} else if repeatCount := (columnCount + width/3) / width; p.horizontal == axisAngle && repeatCount > 0 {
+		columnCount = repeatCount * width // The text closes around the bowl.
 	}
 	rowCount := max(height, columnCount*p.height/p.width)
 	rowOffset := (height - rowCount) << coordinateBits / 2
