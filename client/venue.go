@@ -12,12 +12,24 @@ type RadioModel struct {
 	DownlinkKbps int     `json:"downlink_kbps"`
 }
 
+// ImportOptions says how to read the CSV files. The zero value reads metres.
+type ImportOptions struct {
+	Encoding        string      `json:"encoding,omitempty" doc:"Character encoding of a file without a byte-order mark. Default: utf-8"`
+	DecimalMark     string      `json:"decimal_mark,omitempty" doc:"A point or a comma. Default: inferred from the values"`
+	Unit            string      `json:"unit,omitempty" doc:"m, cm, mm, ft or in. Default: the unit in the header, else m"`
+	FlipX           bool        `json:"flip_x,omitempty" doc:"Negate x, before the rotation"`
+	FlipY           bool        `json:"flip_y,omitempty" doc:"Negate y, before the rotation"`
+	RotationDegrees float64     `json:"rotation_degrees,omitempty" doc:"Counterclockwise rotation about the origin"`
+	Stage           *[2]float64 `json:"stage,omitempty" doc:"x and y of the stage, in the seat file's coordinates. Default: the centre"`
+}
+
 // VenueRequest replaces the venue. It has either both CSV files or Encoded.
 type VenueRequest struct {
-	SeatsCSV    string     `json:"seats_csv,omitempty" doc:"Columns section,row,seat,x,y and optionally z and band_id"`
-	GatewaysCSV string     `json:"gateways_csv,omitempty" doc:"Columns gateway_id,x,y and optionally z"`
-	Encoded     []byte     `json:"encoded,omitempty" doc:"The binary form that GET /v1/venue/encoded returns"`
-	Radio       RadioModel `json:"radio,omitzero" required:"false" doc:"Default: 100 m, 5% loss, 4,000 kbit/s"`
+	SeatsCSV    string        `json:"seats_csv,omitempty" doc:"Columns section,row,seat,x,y and optionally z and band_id"`
+	GatewaysCSV string        `json:"gateways_csv,omitempty" doc:"Columns gateway_id,x,y and optionally z"`
+	Import      ImportOptions `json:"import,omitzero" required:"false"`
+	Encoded     []byte        `json:"encoded,omitempty" doc:"The binary form that GET /v1/venue/encoded returns"`
+	Radio       RadioModel    `json:"radio,omitzero" required:"false" doc:"Default: 100 m, 5% loss, 4,000 kbit/s"`
 }
 
 // Venue summarises the cluster's venue.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -79,8 +80,15 @@ func parseVenue(request client.VenueRequest) (*venue.Venue, error) {
 			return nil, fmt.Errorf("encoded: %w", err)
 		}
 		return v, nil
+	case request.Encoded == nil && request.SeatsCSV != "" && request.GatewaysCSV != "":
+		v, err := venue.ParseSeats("seats_csv", strings.NewReader(request.SeatsCSV), venue.ImportOptions(request.Import))
+		if err != nil {
+			return nil, err
+		}
+		v.Gateways, err = venue.ParseGateways("gateways_csv", strings.NewReader(request.GatewaysCSV), venue.ImportOptions(request.Import))
+		return v, err
 	default:
-		return nil, errors.New("expected only encoded")
+		return nil, errors.New("expected either seats_csv and gateways_csv, or encoded")
 	}
 }
 
