@@ -226,7 +226,7 @@ func (s *frameScorer) scoreColors(frame frameID, plays []Play, newestRevision ui
 		}
 		isCorrect = isCorrect && getPlayError(play, instant, referenceError) <= playTolerance
 		if superseded == nil {
-			s.isOnTime[play.Band] = isCorrect
+			s.isOnTime[play.Band] = s.isOnTime[play.Band] || isCorrect
 			continue
 		}
 		superseded.Count++
