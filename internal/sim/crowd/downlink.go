@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/serinth-live/serinth/band"
 	"github.com/serinth-live/serinth/internal/sim/medium"
 	"github.com/serinth-live/serinth/internal/sim/radiolink"
 	"github.com/serinth-live/serinth/radio"
@@ -105,30 +106,48 @@ func (d *delivery) parse(packet *radiolink.Packet, key radio.Key) (err error) {
 
 // deliver passes a packet through the medium to the bands of one cell.
 func (p *population) deliver(cellIndex int, r reception) {
-	packet, firstBand := r.delivery.packet, p.cells[cellIndex].firstBand
-	receivers := p.medium.PropagateDownlink(cellIndex, packet.Gateway, packet.Airtime, r.listeners)
-	if r.delivery.kind == radio.KindAssignments {
-		p.deliverAssignments(cellIndex, r.delivery, receivers)
-		return
+	c, d := &p.cells[cellIndex], r.delivery
+	receivers := p.medium.PropagateDownlink(cellIndex, d.packet.Gateway, d.packet.Airtime, r.listeners)
+	switch d.kind {
+	case radio.KindBeacon:
+		p.deliverBeacon(c, d, receivers)
+	case radio.KindAssignments:
+		p.deliverAssignments(c, d, receivers)
+	default:
+		p.deliverTile(c, d, receivers)
 	}
-	isBeacon, devices := r.delivery.kind == radio.KindBeacon, p.devices[firstBand:]
+}
+
+func (p *population) deliverBeacon(c *cell, d *delivery, receivers medium.Mask) {
 	for offset := range receivers.All() {
-		d := &devices[offset]
-		now := d.oscillator.read(packet.UsableAt)
-		if d.hasDueTimer(now) {
-			p.runTimers(firstBand+offset, now)
+		target := &p.devices[c.firstBand+offset]
+		now := target.oscillator.read(d.packet.UsableAt)
+		if target.hasDueTimer(now) {
+			p.runTimers(c.firstBand+offset, now)
 		}
-		if isBeacon {
-			d.firmware.ReceiveBeacon(now, &r.delivery.beacon)
-		} else {
-			d.firmware.ReceiveTile(now, &r.delivery.tile)
+		target.firmware.ReceiveBeacon(now, &d.beacon)
+	}
+}
+
+// deliverTile skips the bands that have accepted an earlier copy of the same packet, as they would ignore this one.
+func (p *population) deliverTile(c *cell, d *delivery, receivers medium.Mask) {
+	if c.lastTile != d.tile.TileHeader {
+		c.lastTile, c.hasAcceptedLastTile = d.tile.TileHeader, medium.Mask{}
+	}
+	for offset := range receivers.Subtract(c.hasAcceptedLastTile).All() {
+		target := &p.devices[c.firstBand+offset]
+		now := target.oscillator.read(d.packet.UsableAt)
+		if target.hasDueTimer(now) {
+			p.runTimers(c.firstBand+offset, now)
+		}
+		if target.firmware.ReceiveTile(now, &d.tile) == band.Accepted {
+			c.hasAcceptedLastTile.Add(offset)
 		}
 	}
 }
 
 // deliverAssignments gives each assignment only to the band that it names, since every other ignores it.
-func (p *population) deliverAssignments(cellIndex int, d *delivery, receivers medium.Mask) {
-	c := &p.cells[cellIndex]
+func (p *population) deliverAssignments(c *cell, d *delivery, receivers medium.Mask) {
 	for _, assignment := range d.assignments {
 		found, isKnown := p.indexByID[assignment.BandID]
 		index := int(found)
@@ -139,6 +158,7 @@ func (p *population) deliverAssignments(cellIndex int, d *delivery, receivers me
 		p.runTimers(index, target.oscillator.read(d.packet.UsableAt))
 		previous := target.firmware.GetAddress()
 		target.firmware.ReceiveAssignment(assignment)
+		c.hasAcceptedLastTile.Remove(index - c.firstBand) // A new address discards buffered frames.
 		if current := target.firmware.GetAddress(); current.Tile != previous.Tile || current.Offset != previous.Offset {
 			p.hasAddressChanged = true
 		}

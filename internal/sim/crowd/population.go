@@ -69,6 +69,9 @@ type population struct {
 type cell struct {
 	firstBand, endBand int
 	receptions         []reception
+	// hasAcceptedLastTile holds the bands that have accepted a packet with the header lastTile.
+	lastTile            radio.TileHeader
+	hasAcceptedLastTile medium.Mask
 }
 
 // counters are a population's cumulative statistics.
