@@ -5,21 +5,35 @@ import (
 	"math/rand/v2"
 )
 
-// lossThresholds is a two-state Gilbert loss model. The next packet is lost when a uniform 16-bit
-// sample is below element 0 (the previous packet was received) or element 1 (it was lost).
-type lossThresholds [2]uint16
+// Probabilities are in units of 2⁻¹⁵, and are packed in 16-bit lanes so that one subtraction compares four.
+const (
+	laneCount     = 4
+	laneBits      = 16
+	certainty     = 1 << (laneBits - 1)
+	laneHighBits  = 0x8000_8000_8000_8000
+	bandsPerWord  = 64
+	groupsPerWord = bandsPerWord / laneCount
+)
 
-// newLossThresholds returns the model with mean loss probability loss, which must be below 1, and mean
-// burst length burstLength. Independent losses already have bursts of 1/(1-loss) packets, and a shorter
-// burstLength would make repeats more effective than on a real channel, so that is the lower limit.
-func newLossThresholds(loss, burstLength float64) lossThresholds {
+// lossThresholds is a two-state Gilbert loss model for four links: the probability that the next packet
+// is lost when the previous one was received, and when it was lost.
+type lossThresholds struct{ afterReception, afterLoss uint64 }
+
+// set gives a lane the mean loss probability loss, which must be below 1, and the mean burst length
+// burstLength. Independent losses already have bursts of 1/(1-loss) packets, and a shorter burstLength
+// would make repeats more effective than on a real channel, so that is the lower limit.
+func (t *lossThresholds) set(lane int, loss, burstLength float64) {
 	afterLoss := max(loss, 1-1/max(burstLength, 1))
 	afterReception := loss * (1 - afterLoss) / (1 - loss)
-	return lossThresholds{toThreshold(afterReception), toThreshold(afterLoss)}
+	t.afterReception |= uint64(math.Round(afterReception*certainty)) << (lane * laneBits)
+	t.afterLoss |= uint64(math.Round(afterLoss*certainty)) << (lane * laneBits)
 }
 
-func toThreshold(probability float64) uint16 {
-	return uint16(min(math.Round(probability*(1<<16)), math.MaxUint16))
+// compareLanes returns a bit for each lane, set if the low 15 bits of samples reach the threshold.
+func compareLanes(samples, thresholds uint64) uint64 {
+	// A lane keeps its high bit unless the subtraction borrows it. The product gathers those bits at the top.
+	highBits := ((samples | laneHighBits) - thresholds) & laneHighBits
+	return highBits * (1<<45 | 1<<30 | 1<<15 | 1) >> 60
 }
 
 // linkGroup holds the links between one gateway and the bands of one cell.
@@ -28,34 +42,29 @@ type linkGroup struct {
 	inRange Mask
 	// downlinkLost and uplinkLost contain the bands whose previous packet in that direction was lost.
 	downlinkLost, uplinkLost Mask
-	// thresholds is indexed by offset, and padded to a multiple of four.
-	thresholds []lossThresholds
+	thresholds               [MaxCellSize / laneCount]lossThresholds
 }
 
-func (g *linkGroup) addLink(offset int, thresholds lossThresholds) {
-	for len(g.thresholds) <= offset {
-		g.thresholds = append(g.thresholds, make([]lossThresholds, 4)...)
-	}
-	g.thresholds[offset] = thresholds
+func (g *linkGroup) addLink(offset int, loss, burstLength float64) {
+	g.thresholds[offset/laneCount].set(offset%laneCount, loss, burstLength)
 	g.inRange.Add(offset)
 }
 
 // sampleDownlink advances the loss model of each listener by one packet and returns those that receive it.
-func (g *linkGroup) sampleDownlink(random *rand.PCG, listeners Mask) Mask {
-	var lost Mask
-	for offset := 0; offset+4 <= len(g.thresholds); offset += 4 {
-		word, shift := offset/64%len(lost), offset%64
-		samples, previous, thresholds := random.Uint64(), g.downlinkLost[word]>>shift, g.thresholds[offset:offset+4]
-		// The sign bit of each difference is the comparison, without a branch that would be mispredicted.
-		lost[word] |= ((samples&0xffff-uint64(thresholds[0][previous&1]))>>63 |
-			(samples>>16&0xffff-uint64(thresholds[1][previous>>1&1]))>>63<<1 |
-			(samples>>32&0xffff-uint64(thresholds[2][previous>>2&1]))>>63<<2 |
-			(samples>>48-uint64(thresholds[3][previous>>3&1]))>>63<<3) << shift
+func (g *linkGroup) sampleDownlink(random *rand.PCG, listeners Mask) (receivers Mask) {
+	listeners = listeners.Intersect(g.inRange)
+	for word, wordListeners := range listeners {
+		var afterReception, afterLoss uint64
+		for group := 0; group < groupsPerWord && wordListeners>>(group*laneCount) != 0; group++ {
+			samples, thresholds := random.Uint64(), &g.thresholds[word*groupsPerWord+group]
+			afterReception |= compareLanes(samples, thresholds.afterReception) << (group * laneCount)
+			afterLoss |= compareLanes(samples, thresholds.afterLoss) << (group * laneCount)
+		}
+		wasLost := g.downlinkLost[word]
+		receivers[word] = (afterReception&^wasLost | afterLoss&wasLost) & wordListeners
+		g.downlinkLost[word] = (wasLost | wordListeners) &^ receivers[word]
 	}
-	for word := range lost {
-		g.downlinkLost[word] = g.downlinkLost[word]&^listeners[word] | lost[word]&listeners[word]
-	}
-	return listeners.Intersect(g.inRange).Subtract(lost)
+	return receivers
 }
 
 // sampleUplink advances the loss model of one band by one report and reports whether the gateway receives it.
@@ -63,11 +72,11 @@ func (g *linkGroup) sampleUplink(random *rand.PCG, offset int) bool {
 	if !g.inRange.Contains(offset) {
 		return false
 	}
-	threshold := g.thresholds[offset][0]
+	thresholds := g.thresholds[offset/laneCount].afterReception
 	if g.uplinkLost.Contains(offset) {
-		threshold = g.thresholds[offset][1]
+		thresholds = g.thresholds[offset/laneCount].afterLoss
 	}
-	if uint16(random.Uint64()) < threshold {
+	if compareLanes(random.Uint64(), thresholds)>>(offset%laneCount)&1 == 0 {
 		g.uplinkLost.Add(offset)
 		return false
 	}

@@ -90,7 +90,7 @@ func (m *Medium) newLinkGroups(seats []int32) []linkGroup {
 		for offset, seat := range seats {
 			distance := venue.GetDistance(&m.venue.Seats[seat], &m.venue.Gateways[gateway])
 			if loss := m.model.Radio.GetLoss(distance); loss < 1 {
-				group.addLink(offset, newLossThresholds(loss, m.model.BurstLength))
+				group.addLink(offset, loss, m.model.BurstLength)
 				nearest = min(nearest, distance)
 			}
 		}
