@@ -22,32 +22,79 @@ const MaxFileSize = 1 << 20
 
 // Load reads and validates the scenario at path, and builds its venue.
 func Load(path string) (*Scenario, *venue.Venue, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, nil, err
-	}
-	defer file.Close()
-	data, err := io.ReadAll(io.LimitReader(file, MaxFileSize+1))
+	data, err := readFile(path)
 	if err != nil {
 		return nil, nil, err
 	}
 	return Parse(path, data)
 }
 
+// LoadEvents reads a file of faults that were injected from outside: a list of events, alone or
+// under the key events. Their targets are checked only for form, because no scenario is at hand.
+func LoadEvents(path string) ([]Event, error) {
+	data, err := readFile(path)
+	if err != nil {
+		return nil, err
+	}
+	var file struct {
+		Events []Event `yaml:"events"`
+	}
+	var items []any
+	var list field
+	if yaml.Unmarshal(data, &items) == nil {
+		list, err = decodeFile(path, data, &file.Events)
+		list.name = "events"
+	} else if list, err = decodeFile(path, data, &file); err == nil {
+		list = list.getKey("events")
+	}
+	if err != nil {
+		return nil, err
+	}
+	largest := Scenario{
+		Duration: MaxDuration,
+		Venue:    Venue{BandCount: venue.MaxSeatCount, GatewayCount: venue.MaxGatewayCount},
+		Cluster:  Cluster{HubCount: maxMachineCount, AggregatorCount: maxMachineCount},
+	}
+	checkItems(list)
+	for index := range file.Events {
+		event := &file.Events[index]
+		largest.validateEvent(list.getItem(index), event, event.Targets.GetSections())
+	}
+	return file.Events, list.getError()
+}
+
+func readFile(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(io.LimitReader(file, MaxFileSize+1))
+}
+
+// decodeFile decodes data into value and returns the document's root.
+func decodeFile(path string, data []byte, value any) (field, error) {
+	if len(data) > MaxFileSize {
+		return field{}, fmt.Errorf("%s: file is larger than the limit of %d bytes", path, MaxFileSize)
+	}
+	var document yaml.Node
+	err := yaml.Unmarshal(data, &document)
+	if err == nil {
+		err = decodeStrictly(data, value)
+	}
+	if err != nil {
+		return field{}, describeYAMLError(path, err)
+	}
+	return newRootField(path, &document), nil
+}
+
 // Parse is [Load] for a file whose content is data. Venue files are relative to path.
 func Parse(path string, data []byte) (*Scenario, *venue.Venue, error) {
-	if len(data) > MaxFileSize {
-		return nil, nil, fmt.Errorf("%s: file is larger than the limit of %d bytes", path, MaxFileSize)
-	}
 	s := NewDefault()
-	var document yaml.Node
-	if err := yaml.Unmarshal(data, &document); err != nil {
-		return nil, nil, describeYAMLError(path, err)
+	root, err := decodeFile(path, data, s)
+	if err != nil {
+		return nil, nil, err
 	}
-	if err := decodeStrictly(data, s); err != nil {
-		return nil, nil, describeYAMLError(path, err)
-	}
-	root := newRootField(path, &document)
 	s.validateSettings(root)
 	if err := root.getError(); err != nil {
 		return nil, nil, err
@@ -66,16 +113,16 @@ func Parse(path string, data []byte) (*Scenario, *venue.Venue, error) {
 	return s, built, nil
 }
 
-func decodeStrictly(data []byte, s *Scenario) error {
+func decodeStrictly(data []byte, value any) error {
 	decoder := yaml.NewDecoder(bytes.NewReader(data))
 	decoder.KnownFields(true)
-	if err := decoder.Decode(s); err != nil && !errors.Is(err, io.EOF) {
+	if err := decoder.Decode(value); err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
 	var next yaml.Node
 	err := decoder.Decode(&next)
 	if err == nil {
-		return fmt.Errorf("line %d: a scenario file holds one YAML document", next.Line)
+		return fmt.Errorf("line %d: got a second YAML document, expected one", next.Line)
 	} else if errors.Is(err, io.EOF) {
 		return nil
 	}

@@ -1,10 +1,13 @@
 package scenario
 
 import (
+	"bytes"
 	"encoding/json"
 	"net/netip"
+	"strings"
 	"time"
 
+	"github.com/serinth-live/serinth/internal/downlink/show"
 	"github.com/serinth-live/serinth/internal/venue"
 )
 
@@ -116,12 +119,19 @@ func (b Bands) validate(f field) {
 	checkRange(f.getKey("hot_fraction"), b.HotFraction, 0, 1)
 }
 
+// validate applies the hub's own rules to the request, so that a bad cue is refused before the run.
 func (c Cue) validate(f field) {
-	if c.Effect == "" {
-		f.getKey("effect").addError("an effect is required")
+	var request show.CueRequest
+	body, err := json.Marshal(map[string]any{"effect": c.Effect, "params": c.Params})
+	if err == nil {
+		decoder := json.NewDecoder(bytes.NewReader(body))
+		decoder.DisallowUnknownFields()
+		err = decoder.Decode(&request)
 	}
-	if _, err := json.Marshal(c.Params); err != nil {
-		f.getKey("params").addError("not representable in JSON: %v", err)
+	if err != nil {
+		f.getKey("params").addError("%s", strings.TrimPrefix(err.Error(), "json: "))
+	} else if err := request.Validate(); err != nil {
+		f.addError("%v", err)
 	}
 }
 

@@ -1,0 +1,129 @@
+package refclock
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"net"
+	"time"
+
+	"github.com/serinth-live/serinth/internal/sim/world"
+)
+
+// A probe and its reply have the same size, so the server amplifies nothing:
+//
+//	| run ID | sender's monotonic time (8) | coordinator's monotonic time (8), zero in a probe |
+const timestampsSize = 16
+
+const (
+	probeInterval        = 500 * time.Millisecond
+	initialProbeInterval = 50 * time.Millisecond
+	// The first reference waits for minInitialSamples, and for up to maxInitialSamples while its error
+	// exceeds initialErrorGoal, because later corrections are slow.
+	minInitialSamples = 10
+	maxInitialSamples = 100
+	initialErrorGoal  = 2 * time.Millisecond
+)
+
+// getTimestamps returns the last part of a packet of this run, or nil for any other packet.
+func getTimestamps(packet []byte, runID string) []byte {
+	if timestamps, isOurs := bytes.CutPrefix(packet, []byte(runID)); isOurs && len(timestamps) == timestampsSize {
+		return timestamps
+	}
+	return nil
+}
+
+// Serve answers the probes of w's run until ctx ends, and closes socket.
+func Serve(ctx context.Context, socket net.PacketConn, w *world.World) error {
+	defer socket.Close()
+	defer context.AfterFunc(ctx, func() { socket.Close() })()
+	for buffer := make([]byte, 256); ; {
+		size, source, err := socket.ReadFrom(buffer)
+		if ctx.Err() != nil {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if timestamps := getTimestamps(buffer[:size], w.RunID); timestamps != nil {
+			binary.LittleEndian.PutUint64(timestamps[8:], uint64(world.ReadMonotonic()))
+			_, _ = socket.WriteTo(buffer[:size], source) // The prober tolerates loss.
+		}
+	}
+}
+
+// Follow keeps w's reference clock on that of the coordinator at address until ctx ends.
+// It closes isSet once the clock is usable.
+func Follow(ctx context.Context, address string, w *world.World, isSet chan<- struct{}) {
+	client := prober{address: address, runID: w.RunID}
+	defer client.disconnect()
+	for ctx.Err() == nil && !client.isAccurate() {
+		if client.estimator.sampleCount == 0 {
+			client.probe(ctx, probeInterval)
+		}
+		client.probe(ctx, initialProbeInterval)
+	}
+	if ctx.Err() != nil {
+		return
+	}
+	w.Update(func(state *world.State) { state.Reference = client.estimator.getFirstReference(world.ReadMonotonic()) })
+	close(isSet)
+	for ctx.Err() == nil {
+		client.probe(ctx, probeInterval)
+		if now := world.ReadMonotonic(); now >= w.GetState().Reference.SlewEnd {
+			w.Update(func(state *world.State) {
+				state.Reference = client.estimator.getNextReference(state.Reference, now)
+				if state.GetPhase(state.Reference.GetTime(now)+int64(updateInterval)) == world.PhaseShow {
+					state.MaxClockError = max(state.MaxClockError, state.Reference.Error)
+				}
+			})
+		}
+	}
+}
+
+type prober struct {
+	address, runID string
+	socket         net.Conn
+	estimator      estimator
+}
+
+func (p *prober) isAccurate() bool {
+	count := p.estimator.sampleCount
+	return count >= maxInitialSamples ||
+		count >= minInitialSamples && p.estimator.getFirstReference(world.ReadMonotonic()).Error <= initialErrorGoal
+}
+
+func (p *prober) disconnect() {
+	if p.socket != nil {
+		p.socket.Close()
+		p.socket = nil
+	}
+}
+
+// probe sends one probe and collects replies, including late ones, for interval.
+// A failure only costs a sample: the coordinator may not have started yet, or be cut off.
+func (p *prober) probe(ctx context.Context, interval time.Duration) {
+	deadline := time.Now().Add(interval)
+	defer func() { time.Sleep(time.Until(deadline)) }()
+	if p.socket == nil {
+		socket, err := new(net.Dialer).DialContext(ctx, "udp", p.address)
+		if err != nil {
+			return
+		}
+		p.socket = socket
+	}
+	packet := binary.LittleEndian.AppendUint64([]byte(p.runID), uint64(world.ReadMonotonic()))
+	if _, err := p.socket.Write(append(packet, make([]byte, 8)...)); err != nil || p.socket.SetReadDeadline(deadline) != nil {
+		p.disconnect()
+		return
+	}
+	for buffer := make([]byte, 256); ; {
+		size, err := p.socket.Read(buffer)
+		received := world.ReadMonotonic()
+		if err != nil {
+			return
+		}
+		if timestamps := getTimestamps(buffer[:size], p.runID); timestamps != nil {
+			p.estimator.addSample(int64(binary.LittleEndian.Uint64(timestamps)), int64(binary.LittleEndian.Uint64(timestamps[8:])), received)
+		}
+	}
+}
