@@ -53,6 +53,7 @@ func (s *Scenario) checkTime(f field, at time.Duration) {
 func (v *Venue) validate(f field) {
 	if v.SeatsFile == "" && v.GatewaysFile == "" {
 		checkChoice(f.getKey("layout"), v.Layout, venue.ShapeBowl, venue.ShapeHorseshoe, venue.ShapeField)
+		checkRange(f.getKey("diameter_m"), v.DiameterM, 1, maxDistanceM)
 		checkCount(f.getKey("band_count"), v.BandCount, 1, venue.MaxSeatCount)
 		checkCount(f.getKey("gateway_count"), v.GatewayCount, 1, venue.MaxGatewayCount)
 		return
@@ -79,9 +80,9 @@ func (c Cluster) validate(f field) {
 }
 
 func (r *Radio) validate(f field) {
-	if err := r.GetModel().Validate(); err != nil {
-		f.addError("%v", err)
-	}
+	checkRange(f.getKey("loss"), r.Loss, 0, 1)
+	checkRange(f.getKey("range_m"), r.RangeM, 1, maxDistanceM)
+	checkCount(f.getKey("downlink_kbps"), r.DownlinkKbps, 2, 1_000_000)
 	checkRange(f.getKey("burst_length"), r.BurstLength, 1, 1000)
 	checkCount(f.getKey("max_gateways_per_report"), r.MaxGatewaysPerReport, 1, 64)
 	checkCount(f.getKey("uplink_channels"), r.UplinkChannels, 0, 256)
