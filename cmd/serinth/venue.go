@@ -129,7 +129,7 @@ func newVenueGenerateCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "generate DIRECTORY", Short: "Write a built-in layout as seats.csv and gateways.csv", Args: cobra.ExactArgs(1)}
 	layout := venue.ArenaLayout
 	flags := cmd.Flags()
-	flags.StringVar((*string)(&layout.Shape), "layout", string(layout.Shape), "bowl, horseshoe or field")
+	flags.StringVar((*string)(&layout.Shape), "layout", string(layout.Shape), "bowl, horseshoe, field or irregular")
 	flags.Float64Var(&layout.DiameterM, "diameter", layout.DiameterM, "diameter in metres")
 	flags.IntVar(&layout.SeatCount, "seat-count", layout.SeatCount, "number of seats")
 	flags.IntVar(&layout.GatewayCount, "gateway-count", layout.GatewayCount, "number of gateways")

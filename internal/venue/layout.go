@@ -16,6 +16,8 @@ const (
 	ShapeBowl      Shape = "bowl"      // A ring of seats from 0.4 to 1.0 of the radius.
 	ShapeHorseshoe Shape = "horseshoe" // Three quarters of the bowl, open to the north.
 	ShapeField     Shape = "field"     // A square whose side is the diameter.
+	// ShapeIrregular is a lopsided area whose busiest gateway is nearest to 30 times as many seats as its idlest.
+	ShapeIrregular Shape = "irregular"
 )
 
 const (
@@ -40,8 +42,8 @@ var ArenaLayout = Layout{Shape: ShapeBowl, DiameterM: 300, SeatCount: 62_000, Ga
 func (l Layout) Validate() error {
 	const maxDiameterM = MaxCoordinate / MillimetersPerMeter
 	switch {
-	case l.Shape != ShapeBowl && l.Shape != ShapeHorseshoe && l.Shape != ShapeField:
-		return fmt.Errorf("layout is %q, expected bowl, horseshoe or field", l.Shape)
+	case !slices.Contains([]Shape{ShapeBowl, ShapeHorseshoe, ShapeField, ShapeIrregular}, l.Shape):
+		return fmt.Errorf("layout is %q, expected bowl, horseshoe, field or irregular", l.Shape)
 	case !(l.DiameterM >= 1 && l.DiameterM <= maxDiameterM):
 		return fmt.Errorf("diameter_m is %v, expected 1 to %d", l.DiameterM, maxDiameterM)
 	case l.SeatCount < 1 || l.SeatCount > MaxSeatCount:
@@ -52,23 +54,23 @@ func (l Layout) Validate() error {
 	return nil
 }
 
-// Generate builds a venue with evenly spaced seats in sections of about 500, each seat with a
-// unique pseudo-random band serial. Sections are named by tier and position: 101, 102, ... 201.
+// Generate builds a venue with sections of about 500 seats, each seat with a unique pseudo-random
+// band serial. The regular layouts name sections by tier and position: 101, 102, ... 201.
 func Generate(layout Layout) (*Venue, error) {
 	if err := layout.Validate(); err != nil {
 		return nil, err
 	}
-	surface := newSurface(layout)
 	v := &Venue{Seats: make([]Seat, 0, layout.SeatCount)}
-	addSeats(v, surface, layout.SeatCount)
+	if layout.Shape == ShapeIrregular {
+		addIrregularLayout(v, layout)
+	} else {
+		surface := newSurface(layout)
+		addSeats(v, surface, layout.SeatCount)
+		addGateways(v, surface, layout)
+	}
 	for i := range v.Seats {
 		v.Seats[i].BandID = generateSerial(layout.Seed, i)
 	}
-	gatewayRowCount := 1
-	if layout.Shape == ShapeField {
-		gatewayRowCount = roundToCount(math.Sqrt(float64(layout.GatewayCount)))
-	}
-	addGateways(v, surface, layout.GatewayCount, gatewayRowCount)
 	return v, nil
 }
 
@@ -125,15 +127,21 @@ func (s surface) divideIntoRows(itemCount, rowCount int) []int {
 	return counts
 }
 
+// listNumberLabels returns "1" to count, for seats to share.
+func listNumberLabels(count int) []string {
+	labels := make([]string, count)
+	for i := range labels {
+		labels[i] = strconv.Itoa(i + 1)
+	}
+	return labels
+}
+
 func addSeats(v *Venue, s surface, seatCount int) {
 	spacing := math.Sqrt(s.depthM * s.getRowLength(0.5) / float64(seatCount))
 	rowSizes := s.divideIntoRows(seatCount, roundToCount(s.depthM/spacing))
 	rowCount := len(rowSizes)
 	tierCount := roundToCount(float64(rowCount) / math.Sqrt(seatsPerSection))
-	labels := make([]string, max(rowCount, slices.Max(rowSizes)))
-	for i := range labels {
-		labels[i] = strconv.Itoa(i + 1)
-	}
+	labels := listNumberLabels(max(rowCount, slices.Max(rowSizes)))
 	// A tier has about one section for each 22 seats of a row, so this many digits suffice.
 	digitCount := max(2, len(strconv.Itoa(slices.Max(rowSizes)/15)))
 	for tier := range tierCount {
@@ -160,8 +168,12 @@ func addSeats(v *Venue, s surface, seatCount int) {
 	}
 }
 
-func addGateways(v *Venue, s surface, gatewayCount, rowCount int) {
-	for row, size := range s.divideIntoRows(gatewayCount, rowCount) {
+func addGateways(v *Venue, s surface, layout Layout) {
+	rowCount := 1
+	if layout.Shape == ShapeField {
+		rowCount = roundToCount(math.Sqrt(float64(layout.GatewayCount)))
+	}
+	for row, size := range s.divideIntoRows(layout.GatewayCount, rowCount) {
 		for i := range size {
 			x, y := s.getPosition(getCellCenter(row, rowCount), getCellCenter(i, size))
 			v.Gateways = append(v.Gateways, Gateway{ID: strconv.Itoa(len(v.Gateways)), X: ToMillimeters(x), Y: ToMillimeters(y)})

@@ -26,7 +26,7 @@ func generateVenue(t testing.TB, layout Layout) *Venue {
 func TestLayoutsAreValidAtAnySize(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		layout := Layout{
-			Shape:        rapid.SampledFrom([]Shape{ShapeBowl, ShapeHorseshoe, ShapeField}).Draw(t, "shape"),
+			Shape:        rapid.SampledFrom([]Shape{ShapeBowl, ShapeHorseshoe, ShapeField, ShapeIrregular}).Draw(t, "shape"),
 			DiameterM:    rapid.Float64Range(1, 2000).Draw(t, "diameter"),
 			SeatCount:    rapid.IntRange(1, 5000).Draw(t, "seat count"),
 			GatewayCount: rapid.IntRange(1, 700).Draw(t, "gateway count"),
@@ -67,6 +67,18 @@ func TestArenaGeometry(t *testing.T) {
 	}
 	if tileCount, minimum := len(NewTiling(v).Tiles), (len(v.Seats)+radio.MaxTileSeats-1)/radio.MaxTileSeats; tileCount > minimum*101/100 {
 		t.Errorf("%d tiles, expected within 1%% of %d", tileCount, minimum)
+	}
+}
+
+func TestIrregularArenaIsUnevenAndCovered(t *testing.T) {
+	layout := ArenaLayout
+	layout.Shape = ShapeIrregular
+	coverage := NewReport(generateVenue(t, layout), DefaultRadioModel).Coverage
+	if idlest, busiest := slices.Min(coverage.NearestSeatCounts), slices.Max(coverage.NearestSeatCounts); idlest == 0 || busiest < 30*idlest {
+		t.Errorf("gateways are nearest to %d to %d seats, expected a ratio of 30", idlest, busiest)
+	}
+	if coverage.CoveredShare != 1 {
+		t.Errorf("two gateways cover a share of %v, expected 1", coverage.CoveredShare)
 	}
 }
 

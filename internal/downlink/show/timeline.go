@@ -9,9 +9,9 @@ import (
 
 const (
 	// retainedFrameCount is how far a timeline reaches back from its newest entry.
-	retainedFrameCount = 10 * radio.FrameRate
+	retainedFrameCount = 30 * radio.FrameRate
 	// maxEntryCount exceeds retainedFrameCount, so a full timeline always has a superseded entry.
-	maxEntryCount = 512
+	maxEntryCount = 1024
 )
 
 // Timeline is the recent history of the output. The zero value is black at revision 0.

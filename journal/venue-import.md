@@ -1,0 +1,33 @@
+# Reading seat files as people save them
+
+## Problem
+
+Seat files come from ticketing systems, CAD tools and spreadsheets. A refused file costs a minute. A misread one puts a stand
+in the wrong position, and nobody knows until the crowd is in. So the aim is the same venue as from a clean file, or an error with a line.
+
+## Decimal marks
+
+`1.234` and `1,234` are each either a coordinate to the millimetre or a number with grouped digits. CAD tools write exactly three decimals, so this is the usual case.
+
+| Option | Fails on |
+|---|---|
+| Semicolons imply decimal commas | Swiss and tool-written files with semicolons and points: 12.345 m becomes 12 km |
+| Decide for each value | One file read in two ways |
+| Refuse unless some value shows the mark | A valid `%.3f` export with no coordinate below 1 |
+| **The first value that shows the mark decides for the file; without one, rule out a reading that makes the venue over 5 km wide; otherwise refuse** | Nothing found. `998` beside `1.002` is refused, and the message gives both readings |
+
+Encodings are not guessed. One decoder honours a byte-order mark, and a label that does not decode is an error that names the option.
+
+## What a run of 70 generated variants found
+
+Each variant changed a five-seat file in one way. The first version gave the expected result on 48.
+
+- **One silent misread.** A spreadsheet's `Total,,,2525.5,25.625` row became a seat 2.5 km away. I had allowed empty row and seat labels
+  for standing zones, which made that row valid. It is now an error. Skipping it would be a guess, and could drop a seat.
+- A row of units under the header was refused with "section is empty". CAD exports have one, so it is now read, and its units are used.
+- No-break spaces survived inside section names, so that a cue could not name the section. They become spaces.
+- The other refusals named the line and the value (`#DIV/0!`, `(41.75)`, `NaN`), and stay.
+
+## Cost at 1,000,000 seats
+
+`go test ./internal/venue -bench Festival`, AMD EPYC shared with other work, mean of two runs: parse 2.1 s, decode 0.25 s, tile 0.9 s, coverage 1.2 s.
