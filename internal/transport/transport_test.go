@@ -26,7 +26,7 @@ type fixture struct {
 	stop    func()
 }
 
-func startHub(t *testing.T, cluster *transporttest.Cluster) *fixture {
+func startHub(t testing.TB, cluster *transporttest.Cluster) *fixture {
 	f := &fixture{cluster: cluster, env: cluster.NewEnvironment("hub/0"), hub: cluster.Hubs[0]}
 	f.server, f.stop = transporttest.StartEndpoint(t, f.env)
 	f.server.HandleStream("echo", gatewaysOnly, func(_ context.Context, conn *transport.Conn) error {
@@ -49,7 +49,7 @@ func startHub(t *testing.T, cluster *transporttest.Cluster) *fixture {
 	return f
 }
 
-func (f *fixture) startClient(t *testing.T, name config.Name) *transport.Endpoint {
+func (f *fixture) startClient(t testing.TB, name config.Name) *transport.Endpoint {
 	endpoint, _ := transporttest.StartEndpoint(t, f.cluster.NewEnvironment(name))
 	return endpoint
 }
