@@ -11,6 +11,7 @@ import (
 	"github.com/serinth-live/serinth/internal/downlink/show"
 	"github.com/serinth-live/serinth/internal/platform"
 	"github.com/serinth-live/serinth/internal/transport"
+	"github.com/serinth-live/serinth/internal/uplink/totals"
 	"github.com/serinth-live/serinth/internal/venueclock"
 )
 
@@ -21,6 +22,7 @@ type node struct {
 	machine  *control.Machine
 	clock    *venueclock.Service
 	playback *show.Playback
+	totals   *totals.Client
 	api      *api.Server
 
 	workers       []worker
@@ -69,6 +71,7 @@ func newNode(env *platform.Environment) (*node, error) {
 		machine:       machine,
 		clock:         clock,
 		playback:      show.NewPlayback(machine),
+		totals:        totals.NewClient(endpoint, machine.GetView),
 		api:           api.NewServer(env, machine),
 		statusSources: map[string]statusSource{},
 	}
@@ -76,6 +79,7 @@ func newNode(env *platform.Environment) (*node, error) {
 	n.api.AddClockOperations(clock)
 	n.api.AddCueOperations(n.playback)
 	n.api.AddFrameOperations(n.playback, clock)
+	n.api.AddTotalsOperations(n.totals)
 
 	n.addWorker("transport", endpoint.Serve)
 	n.addWorker("control", machine.Run)

@@ -1,0 +1,171 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"github.com/serinth-live/serinth/client"
+	"github.com/serinth-live/serinth/internal/control"
+	"github.com/serinth-live/serinth/internal/uplink/totals"
+	"github.com/serinth-live/serinth/internal/venue"
+)
+
+// TotalsReader reads the shards linearizably. [totals.Client] implements it.
+type TotalsReader interface {
+	ReadTotals(ctx context.Context, event uint32) (totals.Totals, error)
+	ReadLeaderboard(ctx context.Context, event uint32, limit int) ([]totals.Band, error)
+	ReadBands(ctx context.Context, event uint32, bandIDs []uint32) ([]totals.Band, error)
+	ExportBands(ctx context.Context, event uint32, sections []string, visit func([]totals.Band) error) error
+}
+
+// EventQuery is embedded in the input of an operation that reads one event.
+type EventQuery struct {
+	Event uint32 `query:"event" doc:"Default: the current event"`
+}
+
+type leaderboardInput struct {
+	EventQuery
+	Limit int `query:"limit" default:"10" minimum:"1"`
+}
+
+type bandInput struct {
+	EventQuery
+	BandID uint32 `path:"id"`
+}
+
+type bandQueryInput struct {
+	EventQuery
+	Body client.BandQuery
+}
+
+type totalsOperations struct {
+	*Server
+	reader TotalsReader
+}
+
+// AddTotalsOperations adds the totals, the leaderboard and the bands.
+func (s *Server) AddTotalsOperations(reader TotalsReader) {
+	o := totalsOperations{s, reader}
+	Register(s, Operation{Route: "GET /v1/totals", ID: "getTotals", Summary: "Read an event's totals, linearizably"},
+		func(ctx context.Context, input *EventQuery) (*Response[client.Totals], error) {
+			result, err := o.readTotals(ctx, input.Event)
+			return NewResponse(result), err
+		})
+	Register(s, Operation{Route: "GET /v1/leaderboard", ID: "getLeaderboard", Summary: "Read the bands with the most shakes"}, o.getLeaderboard)
+	Register(s, Operation{Route: "GET /v1/bands/{id}", ID: "getBand", Summary: "Read one band"}, o.getBand)
+	Register(s, Operation{Route: "POST /v1/bands/query", ID: "queryBands", Summary: "Read many bands", IsReadOnly: true}, o.queryBands)
+	o.addExportOperation()
+	o.addStreamOperation()
+}
+
+// resolveEvent replaces [client.CurrentEvent] with its number, and refuses an event that has not started.
+func (s *Server) resolveEvent(ctx context.Context, event uint32) (uint32, error) {
+	if event > s.machine.Event.Get().Number { // Another hub may just have acknowledged its start.
+		if err := s.machine.ReadBarrier(ctx); err != nil {
+			return 0, err
+		}
+	}
+	current := s.machine.Event.Get().Number
+	if event > current {
+		return 0, huma.Error404NotFound(fmt.Sprintf("event %d does not exist; the current event is %d", event, current))
+	}
+	return cmp.Or(event, current), nil
+}
+
+func (o totalsOperations) readTotals(ctx context.Context, event uint32) (client.Totals, error) {
+	event, err := o.resolveEvent(ctx, event)
+	if err != nil {
+		return client.Totals{}, err
+	}
+	sums, err := o.reader.ReadTotals(ctx, event)
+	result := client.Totals{
+		Event: event, Shakes: sums.Shakes, Reports: sums.Reports, Dropped: sums.Dropped, Refused: sums.Refused,
+		BandsSeen: sums.BandsSeen, Worn: sums.Worn, LowBattery: sums.LowBattery,
+		Sections: make([]client.SectionTotals, len(sums.Sections)),
+	}
+	for index, section := range sums.Sections {
+		result.Sections[index] = client.SectionTotals{Section: section.Section, Shakes: section.Shakes, Reports: section.Reports}
+	}
+	return result, err
+}
+
+// prepareBandRead returns the event's number and the venue that has the bands' seats, which is nil if none is set.
+func (s *Server) prepareBandRead(ctx context.Context, event uint32) (uint32, *control.LoadedVenue, error) {
+	event, err := s.resolveEvent(ctx, event)
+	if err != nil || s.machine.Venue.Get().Version == 0 {
+		return event, nil, err
+	}
+	loaded, err := s.machine.WaitForVenue(ctx)
+	return event, loaded, err
+}
+
+func (o totalsOperations) getLeaderboard(ctx context.Context, input *leaderboardInput) (*Response[client.Leaderboard], error) {
+	if input.Limit > totals.MaxLeaderboardSize {
+		return nil, huma.Error422UnprocessableEntity(fmt.Sprintf("limit is %d, expected at most %d", input.Limit, totals.MaxLeaderboardSize))
+	}
+	event, loaded, err := o.prepareBandRead(ctx, input.Event)
+	if err != nil {
+		return nil, err
+	}
+	bands, err := o.reader.ReadLeaderboard(ctx, event, input.Limit)
+	entries := make([]client.LeaderboardEntry, len(bands))
+	for index, band := range bands {
+		described := describeBand(band, loaded)
+		entries[index] = client.LeaderboardEntry{BandID: band.BandID, Section: band.Section, Row: described.Row, Seat: described.Seat, Shakes: band.Shakes}
+	}
+	return NewResponse(client.Leaderboard{Event: event, Entries: entries}), err
+}
+
+func (o totalsOperations) getBand(ctx context.Context, input *bandInput) (*Response[client.Band], error) {
+	event, loaded, err := o.prepareBandRead(ctx, input.Event)
+	if err != nil {
+		return nil, err
+	}
+	bands, err := o.reader.ReadBands(ctx, event, []uint32{input.BandID})
+	if err != nil {
+		return nil, err
+	} else if len(bands) > 0 {
+		return NewResponse(describeBand(bands[0], loaded)), nil
+	}
+	if seat := findSeat(loaded, input.BandID); seat != nil {
+		return NewResponse(client.Band{BandID: input.BandID, Section: loaded.Venue.Sections[seat.Section], Row: seat.Row, Seat: seat.Seat}), nil
+	}
+	return nil, huma.Error404NotFound(fmt.Sprintf("band %d has no seat and has not reported in event %d", input.BandID, event))
+}
+
+func (o totalsOperations) queryBands(ctx context.Context, input *bandQueryInput) (*Response[client.BandList], error) {
+	event, loaded, err := o.prepareBandRead(ctx, input.Event)
+	if err != nil {
+		return nil, err
+	}
+	bands, err := o.reader.ReadBands(ctx, event, input.Body.BandIDs)
+	list := client.BandList{Bands: make([]client.Band, len(bands))}
+	for index, band := range bands {
+		list.Bands[index] = describeBand(band, loaded)
+	}
+	return NewResponse(list), err
+}
+
+func findSeat(loaded *control.LoadedVenue, bandID uint32) *venue.Seat {
+	if loaded != nil {
+		if index, isBound := loaded.FindSeat(bandID); isBound {
+			return &loaded.Venue.Seats[index]
+		}
+	}
+	return nil
+}
+
+// describeBand adds the band's row and seat, unless its seat is now in another section than the one that the shard names.
+func describeBand(band totals.Band, loaded *control.LoadedVenue) client.Band {
+	described := client.Band{
+		BandID: band.BandID, Section: band.Section, Shakes: band.Shakes, Reports: band.Reports,
+		IsWorn: band.IsWorn, BatteryPercent: band.BatteryPercent, BootCount: band.BootCount, Sequence: band.Sequence,
+	}
+	if seat := findSeat(loaded, band.BandID); seat != nil && loaded.Venue.Sections[seat.Section] == band.Section {
+		described.Row, described.Seat = seat.Row, seat.Seat
+	}
+	return described
+}
