@@ -20,8 +20,6 @@ const exitCodeInvalidRun = 3
 
 func init() { registerCommand(newSimCommand) }
 
-var simCommandConstructors = []func() *cobra.Command{newSimRunCommand, newSimNodeCommand, newSimMergeCommand}
-
 func newSimCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "sim",
@@ -30,9 +28,7 @@ func newSimCommand() *cobra.Command {
 
 Exit status: 0, the promises held; 1, one was violated or a node crashed; 2, bad input; 3, the run is invalid.`,
 	}
-	for _, constructor := range simCommandConstructors {
-		cmd.AddCommand(constructor())
-	}
+	cmd.AddCommand(newSimRunCommand(), newSimChaosCommand(), newSimNodeCommand(), newSimMergeCommand())
 	return cmd
 }
 
@@ -94,29 +90,31 @@ func (f *simFlags) runMachine(cmd *cobra.Command) (crashes, err error) {
 	return machine.GetCrashes(), nil
 }
 
-// runAndMerge runs the whole scenario on this machine and prints its summary.
-func (f *simFlags) runAndMerge(cmd *cobra.Command) error {
+// runAndMerge runs the whole scenario on this machine and prints its summary, which it returns
+// even if the error says that a promise was violated.
+func (f *simFlags) runAndMerge(cmd *cobra.Command) (*check.Summary, error) {
 	crashes, err := f.runMachine(cmd)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	directory := f.options.Directory
 	summary, err := check.Merge([]string{supervisor.GetResultDirectory(directory)}, nil, directory)
 	if err != nil {
-		return exitError{exitCodeInvalidRun, errors.Join(err, crashes)}
+		return nil, exitError{exitCodeInvalidRun, errors.Join(err, crashes)}
 	}
-	return errors.Join(printSummary(cmd, summary, f.isJSON), crashes)
+	return summary, errors.Join(printSummary(cmd, summary, f.isJSON), crashes)
 }
 
 // printSummary returns an error with the summary's exit status, unless that is 0.
 func printSummary(cmd *cobra.Command, summary *check.Summary, isJSON bool) error {
+	var err error
 	if isJSON {
-		summary.WriteText(cmd.ErrOrStderr())
-		if err := printJSON(cmd, summary); err != nil {
-			return err
-		}
+		err = errors.Join(summary.WriteText(cmd.ErrOrStderr()), printJSON(cmd, summary))
 	} else {
-		summary.WriteText(cmd.OutOrStdout())
+		err = summary.WriteText(cmd.OutOrStdout())
+	}
+	if err != nil {
+		return err
 	}
 	switch code := summary.ExitCode(); code {
 	case 0:
@@ -137,7 +135,8 @@ func newSimRunCommand() *cobra.Command {
 		if err := f.loadScenario(args[0]); err != nil {
 			return err
 		}
-		return f.runAndMerge(cmd)
+		_, err := f.runAndMerge(cmd)
+		return err
 	}
 	return cmd
 }

@@ -29,15 +29,20 @@ type Reservation struct {
 }
 
 // Allocate reserves one more port for both TCP and UDP. It is a [PortAllocator] for [Loopback].
-func (r *Reservation) Allocate(string) (int, error) {
-	var err error
+func (r *Reservation) Allocate(string) (int, error) { return r.AllocateRange(1) }
+
+// AllocateRange reserves count consecutive ports and returns the first.
+func (r *Reservation) AllocateRange(count int) (first int, err error) {
 	for range maxReserveAttempts {
-		port := firstReservablePort + rand.IntN(reservablePortCount)
-		if err = r.reservePort(port); err == nil {
-			return port, nil
+		first, err = firstReservablePort+rand.IntN(reservablePortCount-count), nil
+		for port := first; port < first+count && err == nil; port++ {
+			err = r.reservePort(port)
+		}
+		if err == nil {
+			return first, nil
 		}
 	}
-	return 0, fmt.Errorf("find a free port in %d attempts: %w", maxReserveAttempts, err)
+	return 0, fmt.Errorf("find %d free ports in %d attempts: %w", count, maxReserveAttempts, err)
 }
 
 func (r *Reservation) reservePort(port int) error {

@@ -81,6 +81,17 @@ func TestScenarioSurvivesJSON(t *testing.T) {
 	}
 }
 
+func TestScenarioSurvivesEncoding(t *testing.T) {
+	expected := parseText(t, fullScenario)
+	text, err := expected.Encode()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := parseText(t, string(text)); !reflect.DeepEqual(got, expected) {
+		t.Errorf("got %+v, expected %+v", got, expected)
+	}
+}
+
 func TestErrorsNameFileLineAndCause(t *testing.T) {
 	event := func(text string) string { return smallHeader + "events:\n  - {at: 1s, " + text + "}" }
 	for name, test := range map[string]struct{ text, expected string }{

@@ -71,7 +71,7 @@ type DeadZone struct {
 	Loss    float64       `yaml:"loss"`
 	Start   time.Duration `yaml:"start"`
 	// Duration is 0 for a zone that never ends.
-	Duration time.Duration `yaml:"duration"`
+	Duration time.Duration `yaml:"duration,omitempty"`
 }
 
 // Bands describes the behaviour of the wristbands and their wearers.

@@ -52,7 +52,7 @@ func (s *Scenario) checkTime(f field, at time.Duration) {
 
 func (v *Venue) validate(f field) {
 	if v.SeatsFile == "" && v.GatewaysFile == "" {
-		checkChoice(f.getKey("layout"), v.Layout, venue.ShapeBowl, venue.ShapeHorseshoe, venue.ShapeField)
+		checkChoice(f.getKey("layout"), v.Layout, venue.ShapeBowl, venue.ShapeHorseshoe, venue.ShapeField, venue.ShapeIrregular)
 		checkRange(f.getKey("diameter_m"), v.DiameterM, 1, maxDistanceM)
 		checkCount(f.getKey("band_count"), v.BandCount, 1, venue.MaxSeatCount)
 		checkCount(f.getKey("gateway_count"), v.GatewayCount, 1, venue.MaxGatewayCount)

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,7 +19,8 @@ import (
 // RunChecked plays the show under the checker, and returns when every machine has written its results.
 // After an error, the results are incomplete.
 func (m *Machine) RunChecked() error {
-	m.options.Logger.Info("show starts", "scenario", m.options.Scenario.Name, "duration", m.options.Scenario.Duration)
+	start := time.Now().Add(time.Duration(m.World.GetState().ShowStart - m.World.Now()))
+	m.options.Logger.Info("show is scheduled", "scenario", m.options.Scenario.Name, "start", start, "duration", m.options.Scenario.Duration)
 	group, ctx := errgroup.WithContext(m.ctx)
 	group.Go(func() error { return m.recordUsage(ctx) })
 	group.Go(func() error { return m.waitForCrowds(ctx) })
