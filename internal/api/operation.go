@@ -142,7 +142,7 @@ func (s *Server) serveOperation(ctx huma.Context, operation Operation, next func
 const writeTimeout = 10 * time.Second
 
 func getResponseController(ctx huma.Context) *http.ResponseController {
-	return http.NewResponseController(ctx.BodyWriter().(http.ResponseWriter)) //nolint:bodyclose // Not a response.
+	return http.NewResponseController(ctx.BodyWriter().(http.ResponseWriter))
 }
 
 func setWriteTimeout(ctx huma.Context, timeout time.Duration) {

@@ -69,8 +69,9 @@ func NewMachine(t testing.TB) *control.Machine {
 func Start(t testing.TB, machine *control.Machine) {
 	var worker sync.WaitGroup
 	t.Cleanup(worker.Wait)
+	ctx := t.Context()
 	worker.Go(func() {
-		if err := machine.Run(t.Context()); err != nil {
+		if err := machine.Run(ctx); err != nil {
 			t.Error(err)
 		}
 	})
