@@ -1,0 +1,43 @@
+# One supervisor for each machine, and faults as a function of time
+
+## Problem
+
+A scenario must run unchanged on one machine and on a thousand. On many machines no node may execute a command from another, machines
+start minutes apart, and a hub's machine can lose power and come back. The checker has to know exactly when each node was faulty, or it
+either excuses real violations or reports false ones.
+
+## Options
+
+These were weighed on paper; only the last was built.
+
+| Option | Why not, or why |
+|---|---|
+| A controller that starts and kills processes over a remote channel | It is remote command execution, and a fault's start would depend on a network that the test itself damages |
+| No communication: every machine computes the start from the wall clock | Wall clocks on separate virtual machines differ by tens of milliseconds, setup takes an unknown time, and `hub/leader` cannot be computed |
+| Each hub's machine asks its own hub whether it leads | Failover takes about 200 ms, so a machine that asks a little late kills the successor too |
+| A coordinator publishes observations; every machine derives its actions | Chosen. The shared state is four times and a map of leaders |
+
+Faults carry absolute start and end times and are published before the show. The wrappers compare them with the reference clock at each
+operation, so no message has to arrive on time, and a process that restarts in the middle of a fault is under it at once. `sim run` is the
+same code with one host, so the one-machine tests cover the many-machine path except for the clock probes.
+
+## Details that needed a decision
+
+- **Ports.** Binding port 0 and closing it leaves the port free while a killed node is down, and any outgoing socket can take it. Passing
+  listeners to children would keep the kernel accepting connections for a dead node, and would break restarting a node from its command line.
+  The supervisor instead holds a bound socket that does not listen, below the ephemeral range. It sets `SO_REUSEADDR` only after binding,
+  so a second run's bind fails while the node's succeeds.
+- **Orphans.** `Pdeathsig` fires when the forking *thread* ends, and Go ends threads. Each child therefore has a goroutine locked to its
+  thread for the child's life, which also gives CPU affinity from the first instruction, before the runtime counts its cores. A node that
+  someone else restarted is no child, so it exits when its connection to the supervisor closes.
+- **Link faults without root.** A proxy in front of every node would add two hops to every measurement. The wrapper sits in the target's
+  process, is installed only in nodes that the scenario can target, and uses the socket directly until a fault first touches it. Delaying
+  inside `Read` without a relay goroutine was rejected: bytes waiting in the kernel would be stamped when the application asked for them, so
+  a backlogged reader would pay the delay once for each read.
+- **Power loss.** SIGKILL keeps the page cache, so it tests no fsync. Buffering unsynced writes in memory would make a plain kill lose them too,
+  and overlapping kills and power losses need both behaviours. The wrapper writes through and keeps an undo record; at the fault it freezes the
+  file system, undoes what was not synced and kills its own process. Unsynced directory entries are kept as hard links, not copies: a copy
+  would wrongly lose data that was synced to a file after its unsynced rename.
+- **Reference clock.** Simulated node clocks are functions of the reference clock, so a step in it would look to the product like a clock
+  fault that the scenario never asked for. The offset is slewed by at most 150 µs a second, starting 250 ms after publication, and the
+  remaining distance counts towards the error bound.
