@@ -1,0 +1,188 @@
+package core
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// maxBackoffShift limits the doubling of the election timeout over terms without a leader.
+const maxBackoffShift = 4
+
+// election holds a replica's timers. All are tick numbers.
+type election struct {
+	preferredLeader NodeID
+	// lastLeader is the most recent leader, which led lastLeaderTerm.
+	lastLeader     NodeID
+	lastLeaderTerm uint64
+	// leaderHeardAt is when a follower last heard from its leader.
+	leaderHeardAt int
+	// campaignAt is when a voter without a leader campaigns.
+	campaignAt int
+	// heardAt is when a leader last heard from each follower.
+	heardAt map[NodeID]int
+	// electedAt is when this replica became the leader.
+	electedAt int
+	placement placement
+}
+
+func (r *replica) observeMessage(message *pb.Message) {
+	if message.GetTerm() < r.log.state.Term {
+		return
+	}
+	switch message.GetType() {
+	case pb.MsgApp, pb.MsgHeartbeat, pb.MsgSnap:
+		r.election.leaderHeardAt = r.node.tick
+	case pb.MsgAppResp, pb.MsgHeartbeatResp:
+		r.election.heardAt[message.GetFrom()] = r.node.tick
+	}
+}
+
+func (r *replica) observeRoleChange(previousTerm uint64, previousRole raft.StateType) {
+	e := &r.election
+	if r.leader != 0 {
+		e.lastLeader, e.lastLeaderTerm = r.leader, r.log.state.Term
+		r.reads.isRoundDue = true
+	} else if r.log.state.Term != previousTerm || previousRole == raft.StateLeader {
+		r.scheduleNextCampaign()
+	}
+	if r.role == raft.StateLeader {
+		e.electedAt, e.placement = r.node.tick, placement{}
+		clear(e.heardAt)
+	}
+}
+
+// scheduleFirstCampaign gives each voter its own turn, from delayTicks on: the preferred leader first, a slow node last.
+func (r *replica) scheduleFirstCampaign(delayTicks int) {
+	successors := r.listSuccessors(r.election.lastLeader)
+	rank := slices.Index(successors, r.node.config.ID)
+	if rank < 0 || r.node.isSlowerThanAny(successors) {
+		rank = len(successors)
+	}
+	r.election.campaignAt = r.node.tick + delayTicks + rank*rankTicks
+}
+
+// scheduleNextCampaign leaves an election in progress time to finish, however slow all links or disks are.
+func (r *replica) scheduleNextCampaign() {
+	failedCount := 0
+	if e := &r.election; e.lastLeaderTerm != 0 && r.log.state.Term > e.lastLeaderTerm {
+		failedCount = int(min(r.log.state.Term-e.lastLeaderTerm-1, maxBackoffShift))
+	}
+	timeout := leaseTicks<<failedCount + 2*convertToTicks(min(r.node.health.delay, maxDelay))
+	r.election.campaignAt = r.node.tick + timeout + r.node.random.IntN(leaseTicks)
+}
+
+// listSuccessors orders the voters other than leader. Groups with the same
+// preferred leader get different orders, so that they spread when it fails.
+func (r *replica) listSuccessors(leader NodeID) []NodeID {
+	preferred, rotation := r.election.preferredLeader, 0
+	for _, other := range r.node.replicas {
+		if other.id < r.id && other.election.preferredLeader == preferred {
+			rotation++
+		}
+	}
+	voters := slices.DeleteFunc(slices.Clone(r.log.membership.Voters), func(id NodeID) bool { return id == leader || id == preferred })
+	if len(voters) > 0 {
+		rotation %= len(voters)
+		voters = slices.Concat(voters[rotation:], voters[:rotation])
+	}
+	if preferred != leader && r.log.membership.HasVoter(preferred) {
+		voters = slices.Insert(voters, 0, preferred)
+	}
+	return voters
+}
+
+func (r *replica) tickElection() {
+	switch tick := r.node.tick; {
+	case r.role == raft.StateLeader:
+		r.tickLeader()
+	case r.leader != 0:
+		if tick-r.election.leaderHeardAt > leaseTicks {
+			r.forgetLeader(electionTicks - leaseTicks - 1)
+		}
+	case tick >= r.election.campaignAt && r.recovery.phase == phaseRecovered && r.log.membership.HasVoter(r.node.config.ID):
+		r.scheduleNextCampaign()
+		r.stepMessage(newLocalMessage(pb.MsgHup))
+	}
+}
+
+func (r *replica) forgetLeader(campaignDelayTicks int) {
+	r.stepMessage(newLocalMessage(pb.MsgForgetLeader))
+	r.scheduleFirstCampaign(campaignDelayTicks)
+}
+
+// ReportDisconnected tells the node that the connection from peer has closed, so that its groups
+// need not wait for their timeouts. If peer is alive, the other voters refuse the campaign.
+func (n *Node) ReportDisconnected(peer NodeID) {
+	for _, r := range n.replicas {
+		if r.processReady(); r.leader == peer {
+			r.forgetLeader(1)
+		}
+	}
+}
+
+func (r *replica) tickLeader() {
+	isQuorumHeard := r.countResponsive(r.log.membership.Voters) >= r.log.membership.getQuorumSize()
+	if !isQuorumHeard && r.node.tick-r.election.electedAt > r.node.getResponseTicks() {
+		r.stepDown()
+		return
+	}
+	if r.node.tick%heartbeatTicks == 0 { // All groups send in the same tick, and so in one packet for each peer.
+		r.getRaw().Tick()
+	}
+	r.tickPlacement()
+}
+
+func (n *Node) getResponseTicks() int {
+	return quorumTicks + 2*convertToTicks(min(n.health.roundTrip, maxDelay))
+}
+
+// isResponsive reports whether a leader has recently heard from the member id.
+func (r *replica) isResponsive(id NodeID) bool {
+	heardAt, isHeard := r.election.heardAt[id]
+	return id == r.node.config.ID || isHeard && r.node.tick-heardAt <= r.node.getResponseTicks()
+}
+
+func (r *replica) countResponsive(members []NodeID) (count int) {
+	for _, id := range members {
+		if r.isResponsive(id) {
+			count++
+		}
+	}
+	return count
+}
+
+// getMatch returns the last entry that id has acknowledged to this leader. Its term is zero if it is compacted.
+func (r *replica) getMatch(id NodeID) (match Position) {
+	r.raw.WithProgress(func(member NodeID, _ raft.ProgressType, progress tracker.Progress) {
+		if member == id {
+			match.Index = progress.Match
+		}
+	})
+	match.Term, _ = r.log.Term(match.Index)
+	return match
+}
+
+func newLocalMessage(kind pb.MessageType) *pb.Message {
+	return &pb.Message{Type: kind.Enum(), From: new(raft.LocalAppendThread)}
+}
+
+// stepDown uses the library's quorum check: the first marks all followers inactive, and the second finds no quorum.
+func (r *replica) stepDown() {
+	r.stepMessage(newLocalMessage(pb.MsgCheckQuorum))
+	r.stepMessage(newLocalMessage(pb.MsgCheckQuorum))
+	r.processReady()
+}
+
+// restartTerm makes a leader stand for the next term at once, as in a transfer to itself.
+func (r *replica) restartTerm() {
+	if len(r.log.membership.Voters) == 1 { // A quorum check never fails for a sole voter.
+		r.stepMessage(&pb.Message{Type: pb.MsgAppResp.Enum(), From: new(r.node.config.ID), Term: new(r.log.state.Term + 1)})
+	} else {
+		r.stepDown()
+	}
+	r.stepMessage(newLocalMessage(pb.MsgTimeoutNow))
+	r.processReady()
+}

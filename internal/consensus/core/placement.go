@@ -1,0 +1,109 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+const (
+	// slowTicks is how long a leader must be slow before it hands over. It exceeds the period of
+	// pings, so that a stall that all nodes share is seen as shared.
+	slowTicks = 2*heartbeatTicks + 1
+	// returnTicks is how long the preferred leader must be healthy before it gets the group back.
+	returnTicks = int(2 * time.Second / TickInterval)
+	// handoverTicks limits a handover, during which the group accepts no proposal.
+	handoverTicks = 6
+	// handoverRetryTicks is the delay after a handover that timed out.
+	handoverRetryTicks = 25
+)
+
+// placement is a leader's state for moving the leadership to a better node.
+type placement struct {
+	slowTickCount, preferredTickCount int
+	// successor is the target of the handover in progress, which is abandoned at tick deadline.
+	successor NodeID
+	deadline  int
+	// commits holds the commit index at recent ticks.
+	commits [slowTicks]uint64
+}
+
+func (r *replica) tickPlacement() {
+	n, p := r.node, &r.election.placement
+	p.commits[n.tick%len(p.commits)] = r.log.state.Commit
+	if p.successor != 0 && n.tick >= p.deadline {
+		r.getRaw().TransferLeader(n.config.ID) // The library's way to abandon a transfer.
+		p.successor = 0
+	}
+	if p.successor != 0 || p.deadline != 0 && n.tick < p.deadline+handoverRetryTicks {
+		return
+	}
+	if p.slowTickCount++; !n.isSlowerThanAny(r.log.membership.Voters) {
+		p.slowTickCount = 0
+	}
+	if p.preferredTickCount++; !r.isPreferredLeaderHealthy() {
+		p.preferredTickCount = 0
+	}
+	if p.preferredTickCount >= returnTicks && r.isReadyToLead(r.election.preferredLeader) {
+		r.startHandover(r.election.preferredLeader)
+	} else if p.slowTickCount >= slowTicks {
+		for _, id := range r.listSuccessors(n.config.ID) {
+			if n.isSlowerThan(id) && r.isReadyToLead(id) {
+				r.startHandover(id)
+				return
+			}
+		}
+	}
+}
+
+func (r *replica) isPreferredLeaderHealthy() bool {
+	id := r.election.preferredLeader
+	delay, isKnown := r.node.getPeerDelay(id)
+	return isKnown && r.isResponsive(id) && delay <= r.node.health.delay+slowMargin
+}
+
+// isReplicating reports whether the member id holds what was committed a moment ago.
+func (r *replica) isReplicating(id NodeID) bool {
+	return r.isResponsive(id) && r.getMatch(id).Index >= max(1, slices.Min(r.election.placement.commits[:]))
+}
+
+func (r *replica) isReadyToLead(id NodeID) bool {
+	return id != r.node.config.ID && r.log.membership.HasVoter(id) && r.isReplicating(id)
+}
+
+func (r *replica) startHandover(successor NodeID) {
+	r.submitProposals()
+	p := &r.election.placement
+	delay, _ := r.node.getPeerDelay(successor)
+	p.successor, p.deadline = successor, r.node.tick+handoverTicks+2*convertToTicks(min(delay+r.node.health.roundTrip, maxDelay))
+	p.slowTickCount, p.preferredTickCount = 0, 0
+	r.getRaw().TransferLeader(successor)
+}
+
+// SetPreferredLeader changes the node that leads group whenever it is healthy. Zero means none.
+func (n *Node) SetPreferredLeader(group GroupID, id NodeID) {
+	if r := n.getReplica(group); r != nil {
+		r.election.preferredLeader = id
+	}
+}
+
+// StepTransfer moves the leadership of group towards successor, and reports whether successor leads.
+// The caller repeats it about once a tick.
+func (n *Node) StepTransfer(group GroupID, successor NodeID) (isDone bool, err error) {
+	r := n.getReplica(group)
+	if r == nil {
+		return false, ErrUnknownGroup
+	}
+	r.processReady()
+	switch {
+	case !r.log.membership.HasVoter(successor):
+		return false, fmt.Errorf("node %d is not a voter of group %d", successor, group)
+	case r.leader == successor:
+		return true, nil
+	case r.leader != 0 && r.leader != n.config.ID:
+		return false, NotLeaderError{r.leader}
+	case r.checkLeader() == nil && r.isReadyToLead(successor):
+		r.startHandover(successor)
+	}
+	return false, nil
+}
