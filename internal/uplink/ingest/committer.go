@@ -1,0 +1,123 @@
+package ingest
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/serinth-live/serinth/internal/config"
+	"github.com/serinth-live/serinth/internal/consensus"
+	"github.com/serinth-live/serinth/internal/uplink/dedup"
+	"github.com/serinth-live/serinth/internal/uplink/replica"
+	"github.com/serinth-live/serinth/radio"
+)
+
+// gatherDelay is how long the first new report waits for others. Gateways flush at the same venue time,
+// so this covers the spread of their batches, and one commit serves them all.
+const gatherDelay = 4 * time.Millisecond
+
+// maxWaitingCount bounds the batches that wait on one shard, including those of closed connections.
+const maxWaitingCount = 1 << 14
+
+// shardFilter is the filter of one shard and the requests that wait on it.
+type shardFilter struct {
+	mutex sync.Mutex
+	// filter is created when the node first leads the shard. It can outlive a term, because
+	// a verdict of applying stays true, and a lost entry is resolved as VerdictRetryLater.
+	filter   *dedup.Filter
+	waiting  []*request
+	verdicts []dedup.Verdict // Scratch space.
+}
+
+// committer takes batches through the filters and the logs of the shards that the node leads.
+type committer struct {
+	node     *config.Node
+	replicas *replica.Set
+	metrics  *metrics
+	shards   []shardFilter
+
+	isScheduled atomic.Bool
+}
+
+func newCommitter(node *config.Node, replicas *replica.Set, metrics *metrics) *committer {
+	return &committer{node: node, replicas: replicas, metrics: metrics, shards: make([]shardFilter, replicas.GetShardCount())}
+}
+
+// admit takes over admitted and answers it, now or later. It borrows the batch's copies.
+func (c *committer) admit(batch Batch, admitted *request) {
+	if target := c.replicas.GetReplica(batch.Shard); target == nil || target.GetStatus().Leader != c.node.Name {
+		answerWhole(admitted, batch, dedup.VerdictNotLeader)
+		return
+	}
+	shard := &c.shards[batch.Shard]
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	if len(shard.waiting) >= maxWaitingCount {
+		answerWhole(admitted, batch, dedup.VerdictRetryLater)
+		return
+	}
+	if shard.filter == nil {
+		shard.filter = dedup.NewFilter(batch.Shard, len(c.shards), radio.Key(c.node.Secrets.BandMasterKey))
+	}
+	shard.filter.Admit(batch.Copies, &admitted.ticket)
+	if !shard.tryAnswer(admitted) {
+		shard.waiting = append(shard.waiting, admitted)
+	}
+	c.scheduleProposal(shard)
+}
+
+func answerWhole(answered *request, batch Batch, verdict dedup.Verdict) {
+	answered.runs = append(answered.runs, VerdictRun{verdict, batch.GetCopyCount()})
+	answered.session.answer(answered)
+}
+
+// tryAnswer answers waiting if all its verdicts are known. It requires the mutex.
+func (s *shardFilter) tryAnswer(waiting *request) (isAnswered bool) {
+	if s.verdicts, isAnswered = s.filter.Complete(s.verdicts[:0], &waiting.ticket); isAnswered {
+		waiting.runs = appendRuns(waiting.runs, s.verdicts)
+		waiting.session.answer(waiting)
+	}
+	return isAnswered
+}
+
+// scheduleProposal requires the shard's mutex.
+func (c *committer) scheduleProposal(shard *shardFilter) {
+	if shard.filter.HasEntry() && !c.isScheduled.Load() && !c.isScheduled.Swap(true) {
+		time.AfterFunc(gatherDelay, c.proposeEntries)
+	}
+}
+
+func (c *committer) proposeEntries() {
+	c.isScheduled.Store(false)
+	var proposals []consensus.Proposal
+	for index := range c.shards {
+		shard := &c.shards[index]
+		shard.mutex.Lock()
+		if shard.filter != nil && shard.filter.HasEntry() {
+			proposals = append(proposals, consensus.Proposal{
+				Group: consensus.GroupID(index),
+				Data:  shard.filter.TakeEntry(c.replicas.GetCurrentEvent()),
+				Done:  func(result any, _ error) { c.resolveEntry(shard, result) },
+			})
+		}
+		shard.mutex.Unlock()
+	}
+	if len(proposals) > 0 {
+		c.replicas.Host.Propose(proposals...)
+	}
+}
+
+// resolveEntry answers the requests that waited for an entry. Any result but verdicts means that it was not applied, or not known to be.
+func (c *committer) resolveEntry(shard *shardFilter, result any) {
+	verdicts, isApplied := result.([]dedup.Verdict)
+	if isApplied {
+		c.metrics.entries.Inc()
+		c.metrics.loggedReports.Add(float64(len(verdicts)))
+	}
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	shard.filter.Resolve(verdicts)
+	shard.waiting = slices.DeleteFunc(shard.waiting, shard.tryAnswer)
+	c.scheduleProposal(shard)
+}

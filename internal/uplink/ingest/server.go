@@ -1,0 +1,151 @@
+package ingest
+
+import (
+	"context"
+	"fmt"
+	"math/bits"
+	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/serinth-live/serinth/internal/config"
+	"github.com/serinth-live/serinth/internal/platform"
+	"github.com/serinth-live/serinth/internal/transport"
+	"github.com/serinth-live/serinth/internal/uplink/dedup"
+	"github.com/serinth-live/serinth/internal/uplink/replica"
+)
+
+const (
+	// creditBudget is the credit of all gateways together. A waiting copy takes 5 bytes.
+	creditBudget = 1 << 20
+	// maxCredit keeps one gateway from filling a shard's filter.
+	maxCredit = dedup.MaxPendingCount / 2
+)
+
+// Server accepts the gateways' batches on one aggregator.
+type Server struct {
+	env       *platform.Environment
+	replicas  *replica.Set
+	committer *committer
+	metrics   metrics
+
+	// credit is each gateway's equal share of creditBudget.
+	credit atomic.Int64
+
+	mutex    sync.Mutex
+	sessions map[config.Name]*session
+}
+
+type metrics struct {
+	copies, batches, loggedReports, entries, malformed prometheus.Counter
+	verdicts                                           [dedup.VerdictCount]prometheus.Counter
+}
+
+func newMetrics(registry prometheus.Registerer) metrics {
+	factory := promauto.With(registry)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: "serinth_ingest_" + name, Help: help})
+	}
+	m := metrics{
+		copies:        newCounter("copies_total", "Copies of reports received from gateways."),
+		batches:       newCounter("batches_total", "Batches received from gateways."),
+		loggedReports: newCounter("logged_reports_total", "Reports that passed the duplicate filter and were applied."),
+		entries:       newCounter("entries_total", "Log entries of reports that were applied."),
+		malformed:     newCounter("malformed_total", "Malformed messages, each of which closed its connection."),
+	}
+	verdicts := factory.NewCounterVec(prometheus.CounterOpts{Name: "serinth_ingest_verdicts_total", Help: "Copies answered, by verdict."}, []string{"verdict"})
+	for verdict := range dedup.VerdictCount {
+		m.verdicts[verdict] = verdicts.WithLabelValues(verdict.String())
+	}
+	return m
+}
+
+// NewServer registers the ingest services on endpoint. Gateways learn of new leaders only while Run runs.
+func NewServer(env *platform.Environment, endpoint *transport.Endpoint, replicas *replica.Set) *Server {
+	s := &Server{env: env, replicas: replicas, metrics: newMetrics(env.Metrics), sessions: map[config.Name]*session{}}
+	s.committer = newCommitter(env.Config, replicas, &s.metrics)
+	gateways := []config.Role{config.RoleGateway}
+	endpoint.HandleStream(Service, gateways, s.serveGateway)
+	transport.HandleCall(endpoint, LossCountersMethod, gateways, s.storeLossCounters)
+	return s
+}
+
+// Run announces every change of leadership to the gateways until ctx ends, and then returns nil.
+func (s *Server) Run(ctx context.Context) error {
+	for {
+		changed := s.replicas.StatusChanged()
+		s.mutex.Lock()
+		s.announceRoutes()
+		s.mutex.Unlock()
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-changed:
+		}
+	}
+}
+
+// GetGatewayCount returns the number of connected gateways.
+func (s *Server) GetGatewayCount() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.sessions)
+}
+
+// announceRoutes requires the mutex.
+func (s *Server) announceRoutes() {
+	for _, session := range s.sessions {
+		session.requestRoutes()
+	}
+}
+
+func (s *Server) getRoutes() Routes {
+	routes := Routes{Credit: int(s.credit.Load())}
+	for _, replica := range s.replicas.GetReplicas() {
+		if status := replica.GetStatus(); status.Leader != "" {
+			routes.Leaders = append(routes.Leaders, ShardLeader{replica.GetShard(), status.Leader.Index(), status.Term})
+		}
+	}
+	return routes
+}
+
+// addSession ends any earlier session of the gateway, so that more connections do not give more credit.
+func (s *Server) addSession(gateway config.Name, added *session) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if previous := s.sessions[gateway]; previous != nil {
+		previous.conn.Close()
+	}
+	s.sessions[gateway] = added
+	s.updateCredit()
+	added.requestRoutes()
+}
+
+func (s *Server) removeSession(gateway config.Name, removed *session) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.sessions[gateway] == removed {
+		delete(s.sessions, gateway)
+		s.updateCredit()
+	}
+}
+
+// updateCredit requires the mutex. Credit is a power of two, so that few connections cause an announcement to all.
+func (s *Server) updateCredit() {
+	share := creditBudget >> bits.Len(uint(len(s.sessions)))
+	if credit := int64(min(max(share, MaxBatchSize), maxCredit)); s.credit.Swap(credit) != credit {
+		s.announceRoutes()
+	}
+}
+
+func (s *Server) storeLossCounters(ctx context.Context, gateway config.Name, counters dedup.LossCounters) (struct{}, error) {
+	shard := GetCounterShard(gateway.Index(), s.replicas.GetShardCount())
+	target := s.replicas.GetReplica(shard)
+	if target == nil {
+		return struct{}{}, fmt.Errorf("shard %d is not here", shard)
+	}
+	counters.Node = string(gateway)
+	return struct{}{}, target.Submit(ctx, dedup.Command{LossCounters: &counters})
+}

@@ -1,0 +1,100 @@
+package totals
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/serinth-live/serinth/internal/config"
+	"github.com/serinth-live/serinth/internal/transport"
+	"github.com/serinth-live/serinth/internal/uplink/dedup"
+	"github.com/serinth-live/serinth/internal/uplink/replica"
+)
+
+// Serve makes an aggregator answer the requests of [Client].
+func Serve(endpoint *transport.Endpoint, replicas *replica.Set) {
+	transport.HandleCall(endpoint, method, []config.Role{config.RoleHub},
+		func(ctx context.Context, _ config.Name, requests []shardRequest) ([]shardReply, error) {
+			if len(requests) > replicas.GetShardCount() {
+				return nil, fmt.Errorf("call has %d requests for %d shards", len(requests), replicas.GetShardCount())
+			}
+			ctx, cancel := context.WithTimeout(ctx, bulkSchedule.timeout)
+			defer cancel()
+			return answerRequests(ctx, replicas, requests), nil
+		})
+}
+
+func answerRequests(ctx context.Context, replicas *replica.Set, requests []shardRequest) []shardReply {
+	targets := make([]*replica.Replica, len(requests))
+	var readTargets []*replica.Replica
+	for index, request := range requests {
+		// A replica that is starting fails at once, so that the hub does not wait for it.
+		if target := replicas.GetReplica(request.Shard); target != nil && target.GetStatus().IsCaughtUp {
+			targets[index] = target
+			if request.Operation != operationCommand {
+				readTargets = append(readTargets, target)
+			}
+		}
+	}
+	var barrierErr error
+	if len(readTargets) > 0 {
+		barrierErr = replicas.ReadBarrier(ctx, readTargets)
+	}
+	replies := make([]shardReply, len(requests))
+	var commands sync.WaitGroup
+	for index, request := range requests {
+		switch target := targets[index]; {
+		case target == nil:
+			replies[index].Failure = fmt.Sprintf("shard %d is not here or has not caught up", request.Shard)
+		case request.Operation == operationCommand:
+			commands.Go(func() { replies[index] = submitCommand(ctx, target, request.Command) })
+		case barrierErr != nil:
+			replies[index].Failure = barrierErr.Error()
+		default:
+			if err := target.ReadLocal(func(state *dedup.State) { replies[index] = readState(state, request) }); err != nil {
+				replies[index].Failure = err.Error()
+			}
+		}
+	}
+	commands.Wait()
+	for index, target := range targets {
+		if target != nil {
+			replies[index].Leader = target.GetStatus().Leader
+		}
+	}
+	return replies
+}
+
+func submitCommand(ctx context.Context, target *replica.Replica, command *dedup.Command) shardReply {
+	if command == nil {
+		return shardReply{Failure: "request has no command"}
+	}
+	switch err := target.Submit(ctx, *command); {
+	case errors.Is(err, dedup.ErrStaleBase):
+		return shardReply{IsStaleBase: true}
+	case err != nil:
+		return shardReply{Failure: err.Error()}
+	default:
+		return shardReply{}
+	}
+}
+
+func readState(state *dedup.State, request shardRequest) (reply shardReply) {
+	if table := state.GetSectionTable(); table.Digest != request.SectionDigest {
+		reply.SectionTable = table
+	}
+	switch request.Operation {
+	case operationSummary:
+		reply.Summary = new(state.GetSummary(request.Event))
+	case operationLeaderboard:
+		reply.Bands = state.GetLeaderboard(request.Event, request.Limit)
+	case operationBands:
+		reply.Bands = state.GetBands(request.Event, request.BandIDs)
+	case operationExport:
+		reply.Bands = state.ExportBands(request.Event, request.SectionNames)
+	default:
+		reply.Failure = fmt.Sprintf("unknown operation %d", request.Operation)
+	}
+	return reply
+}
