@@ -1,0 +1,109 @@
+package bench
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/serinth-live/serinth/internal/uplink/dedup"
+	"github.com/serinth-live/serinth/internal/uplink/totals"
+	"github.com/serinth-live/serinth/radio"
+)
+
+const (
+	gatewayCount    = 40
+	copiesPerReport = 10
+	// One band in busyBandRatio reports busyWeight times as often as the others.
+	busyBandRatio = 100
+	busyWeight    = 10
+	sectionSize   = 500
+)
+
+// ledgerBand is a band's key and all that it has reported.
+type ledgerBand struct {
+	id              uint32
+	reports, shakes uint32
+	key             radio.Key
+}
+
+// crowd generates reports and remembers what the totals must be.
+type crowd struct {
+	bands   []ledgerBand
+	random  *rand.Rand
+	reports uint64
+	shakes  uint64
+}
+
+func newCrowd(bandCount int, bandMasterKey radio.Key) *crowd {
+	c := &crowd{random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
+	isUsed := map[uint32]bool{0: true}
+	for len(c.bands) < bandCount {
+		if id := c.random.Uint32(); !isUsed[id] {
+			isUsed[id] = true
+			c.bands = append(c.bands, ledgerBand{id: id, key: radio.DeriveBandKey(bandMasterKey, id)})
+		}
+	}
+	return c
+}
+
+func getSectionName(bandIndex int) string { return fmt.Sprintf("S%d", bandIndex/sectionSize) }
+
+func (c *crowd) getBindings() totals.Bindings {
+	bindings := totals.Bindings{Version: 1}
+	for index, band := range c.bands {
+		if index%sectionSize == 0 {
+			bindings.Sections = append(bindings.Sections, getSectionName(index))
+		}
+		bindings.Entries = append(bindings.Entries, totals.Binding{BandID: band.id, Section: int32(index / sectionSize)})
+	}
+	return bindings
+}
+
+// generateReports appends each of reportCount new reports to the copies of copiesPerReport adjacent gateways.
+// The reports carry timestamp in their frame field, from which their acknowledgements are timed.
+func (c *crowd) generateReports(reportCount int, timestamp uint32, copies *[gatewayCount][]byte) {
+	busyCount := len(c.bands) / busyBandRatio
+	var buffer radio.RawReport
+	for range reportCount {
+		index := c.random.IntN(len(c.bands) + busyCount*(busyWeight-1))
+		if index >= len(c.bands) {
+			index = (index - len(c.bands)) % busyCount
+		}
+		band, shakes := &c.bands[index], 1+c.random.Uint32N(20)
+		band.reports++
+		band.shakes += shakes
+		c.shakes += uint64(shakes)
+		packet := radio.AppendReport(buffer[:0], band.key, &radio.Report{
+			BandID: band.id, Event: dedup.FirstEvent, BootCount: 1, Sequence: band.reports, Shakes: band.shakes,
+			Frame: timestamp, IsWorn: true, BatteryPercent: 100,
+		})
+		for offset := range copiesPerReport {
+			gateway := (index + offset) % gatewayCount
+			copies[gateway] = append(copies[gateway], packet...)
+		}
+	}
+	c.reports += uint64(reportCount)
+}
+
+// countMismatches returns the number of bands and sums that differ from the ledger.
+func (c *crowd) countMismatches(sums totals.Totals, bands []totals.Band) (mismatchCount int) {
+	counted := make(map[uint32]totals.Band, len(bands))
+	for _, band := range bands {
+		counted[band.BandID] = band
+	}
+	expectedSections := make([]totals.SectionTotals, (len(c.bands)+sectionSize-1)/sectionSize)
+	for index, band := range c.bands {
+		if actual := counted[band.id]; actual.Reports != uint64(band.reports) || actual.Shakes != uint64(band.shakes) {
+			mismatchCount++
+		}
+		delete(counted, band.id)
+		section := &expectedSections[index/sectionSize]
+		section.Section = getSectionName(index)
+		section.Reports += uint64(band.reports)
+		section.Shakes += uint64(band.shakes)
+	}
+	if sums.Reports != c.reports || sums.Shakes != c.shakes || !slices.Equal(sums.Sections, expectedSections) {
+		mismatchCount++
+	}
+	return mismatchCount + len(counted)
+}
