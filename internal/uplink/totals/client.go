@@ -136,6 +136,10 @@ func (c *Client) fetchTotals(ctx context.Context, event uint32) (Totals, error) 
 			totals.Sections[position].Reports += counts.Reports
 		}
 	}
+	if position, exists := positions[UnboundSection]; exists { // Where it first appears depends on the shards.
+		unbound := totals.Sections[position]
+		totals.Sections = append(slices.Delete(totals.Sections, position, position+1), unbound)
+	}
 	return totals, nil
 }
 
