@@ -40,6 +40,12 @@ type SectionCounts struct {
 	Reports uint64
 }
 
+// Add adds other to c.
+func (c *SectionCounts) Add(other SectionCounts) {
+	c.Shakes += other.Shakes
+	c.Reports += other.Reports
+}
+
 // Telemetry is what a band said about itself in its newest report.
 type Telemetry struct {
 	// Frame is the venue time of sending as a frame number, or 0 if the band did not know it.
@@ -80,6 +86,10 @@ type eventState struct {
 	// earlierBoots holds, for each band that has rebooted, its retained boots other than the newest, oldest first.
 	earlierBoots map[uint32][]bootState
 	leaderboard  leaderboard
+	contests     []contestState
+
+	// archive, if set, replaces all fields but number, counts and sections.
+	archive []byte
 }
 
 func newEventState(number uint32) *eventState {
@@ -110,14 +120,15 @@ func (e *eventState) applyReport(report *radio.RawReport, bandSections map[uint3
 	if !boot.markSequence(sequence) {
 		return VerdictAcknowledged
 	}
-	if boot == &band.newestBoot && sequence == boot.highestSequence {
-		e.updateTelemetry(band, report)
-	}
 	shakes := uint64(boot.mergeShakes(report.Shakes()))
-	for int(band.section) >= len(e.sections) {
-		e.sections = append(e.sections, SectionCounts{})
+	if boot == &band.newestBoot && sequence == boot.highestSequence {
+		previous := band.telemetry
+		e.updateTelemetry(band, report)
+		if len(e.contests) > 0 && shakes > 0 {
+			e.scoreShakes(index, previous, band.telemetry, shakes)
+		}
 	}
-	section := &e.sections[band.section]
+	section := extendTo(&e.sections, band.section)
 	band.reports++
 	section.Reports++
 	e.counts.Reports++

@@ -66,18 +66,42 @@ func (l *leaderboard) update(bands []bandState, index int32) {
 
 // getTop returns up to limit bands that have shaken, best first.
 func (l *leaderboard) getTop(bands []bandState, limit int) []rank {
-	ranks := make([]rank, 0, len(l.candidates))
+	best := topRanks{limit: limit}
 	if limit <= trackedLeaderCount {
 		for _, index := range l.candidates {
-			ranks = append(ranks, getRank(bands, index))
+			best.add(getRank(bands, index))
 		}
-	} else {
-		for index := range bands {
-			if bands[index].shakes > 0 {
-				ranks = append(ranks, getRank(bands, int32(index)))
-			}
+		return best.getSorted()
+	}
+	for index := range bands {
+		if best.mayInclude(bands[index].shakes) {
+			best.add(getRank(bands, int32(index)))
 		}
 	}
-	slices.SortFunc(ranks, compareRanks)
-	return ranks[:min(limit, len(ranks))]
+	return best.getSorted()
+}
+
+// topRanks selects the best limit ranks of a scan. It sorts only a few times limit of them.
+type topRanks struct {
+	limit int
+	ranks []rank
+	// minShakes is what at least limit ranks have reached.
+	minShakes uint64
+}
+
+func (t *topRanks) mayInclude(shakes uint64) bool { return shakes > 0 && shakes >= t.minShakes }
+
+func (t *topRanks) add(added rank) {
+	if t.limit <= 0 {
+		return
+	}
+	if t.ranks = append(t.ranks, added); len(t.ranks)/2 >= t.limit {
+		t.ranks = t.getSorted()
+		t.minShakes = t.ranks[t.limit-1].shakes
+	}
+}
+
+func (t *topRanks) getSorted() []rank {
+	slices.SortFunc(t.ranks, compareRanks)
+	return t.ranks[:min(max(t.limit, 0), len(t.ranks))]
 }

@@ -57,12 +57,12 @@ func (m model) check(t fataler, state *State) {
 	if actual := state.GetSummary(FirstEvent).Counts; actual != expected {
 		t.Fatalf("counts are %+v, expected %+v", actual, expected)
 	}
-	if actual := slices.SortedFunc(slices.Values(decodeBands(t, state, state.ExportBands(FirstEvent, nil))), CompareBands); !slices.Equal(actual, bands) {
+	if actual := slices.SortedFunc(slices.Values(decodeBands(t, state)(state.ExportBands(FirstEvent, nil))), CompareBands); !slices.Equal(actual, bands) {
 		t.Fatalf("bands are %+v, expected %+v", actual, bands)
 	}
 	bands = slices.DeleteFunc(bands, func(band Band) bool { return band.Shakes == 0 })
 	for _, limit := range []int{1, trackedLeaderCount, trackedLeaderCount + 1} {
-		if actual := decodeBands(t, state, state.GetLeaderboard(FirstEvent, limit)); !slices.Equal(actual, bands[:min(limit, len(bands))]) {
+		if actual := decodeBands(t, state)(state.GetLeaderboard(FirstEvent, limit)); !slices.Equal(actual, bands[:min(limit, len(bands))]) {
 			t.Fatalf("leaderboard of %d is %+v", limit, actual)
 		}
 	}

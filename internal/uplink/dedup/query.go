@@ -25,48 +25,49 @@ type Band struct {
 	Telemetry
 }
 
-// emptyEvent stands in, for reading, for an event without reports.
-var emptyEvent eventState
-
-func (s *State) getEvent(number uint32) *eventState {
-	if event := s.events[number]; event != nil {
-		return event
-	}
-	return &emptyEvent
-}
-
 // GetSectionTable returns the table that the section indexes of all results refer to.
 func (s *State) GetSectionTable() *SectionTable { return s.sections }
 
 // GetSummary returns a copy of an event's totals.
 func (s *State) GetSummary(eventNumber uint32) Summary {
-	event := s.getEvent(eventNumber)
-	return Summary{event.counts, slices.Clone(event.sections)}
+	if event := s.events[eventNumber]; event != nil {
+		return Summary{event.counts, slices.Clone(event.sections)}
+	}
+	return Summary{}
 }
 
 // GetLeaderboard returns up to limit bands that have shaken, best first.
-func (s *State) GetLeaderboard(eventNumber uint32, limit int) (rows BandRows) {
-	event := s.getEvent(eventNumber)
-	for _, rank := range event.leaderboard.getTop(event.bands, max(limit, 0)) {
+func (s *State) GetLeaderboard(eventNumber uint32, limit int) (rows BandRows, err error) {
+	event, err := s.loadEvent(eventNumber)
+	if err != nil {
+		return nil, err
+	}
+	for _, rank := range event.leaderboard.getTop(event.bands, limit) {
 		rows = appendBandRow(rows, &event.bands[rank.index])
 	}
-	return rows
+	return rows, nil
 }
 
 // GetBands returns those of bandIDs that have reported.
-func (s *State) GetBands(eventNumber uint32, bandIDs []uint32) (rows BandRows) {
-	event := s.getEvent(eventNumber)
+func (s *State) GetBands(eventNumber uint32, bandIDs []uint32) (rows BandRows, err error) {
+	event, err := s.loadEvent(eventNumber)
+	if err != nil {
+		return nil, err
+	}
 	for _, bandID := range bandIDs {
 		if index, exists := event.bandIndexes[bandID]; exists {
 			rows = appendBandRow(rows, &event.bands[index])
 		}
 	}
-	return rows
+	return rows, nil
 }
 
 // ExportBands returns the bands of the named sections that have reported, or all of them if sectionNames is empty.
-func (s *State) ExportBands(eventNumber uint32, sectionNames []string) (rows BandRows) {
-	event := s.getEvent(eventNumber)
+func (s *State) ExportBands(eventNumber uint32, sectionNames []string) (rows BandRows, err error) {
+	event, err := s.loadEvent(eventNumber)
+	if err != nil {
+		return nil, err
+	}
 	if len(sectionNames) == 0 {
 		rows = make(BandRows, 0, len(event.bands)*bandRowSize)
 	}
@@ -81,7 +82,7 @@ func (s *State) ExportBands(eventNumber uint32, sectionNames []string) (rows Ban
 			rows = appendBandRow(rows, band)
 		}
 	}
-	return rows
+	return rows, nil
 }
 
 // BandRows is a sequence of encoded bands, little-endian:

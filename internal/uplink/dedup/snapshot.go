@@ -37,6 +37,8 @@ type eventSnapshot struct {
 	Summary      Summary
 	Bands        []byte
 	EarlierBoots []byte
+	Contests     []contestState
+	Archive      []byte
 }
 
 // EncodeSnapshot returns the whole state. Equal states give equal bytes.
@@ -71,7 +73,7 @@ func (e *eventState) encodeSnapshot() eventSnapshot {
 			boots = appendBootProgress(boots, &boot)
 		}
 	}
-	return eventSnapshot{e.number, Summary{e.counts, e.sections}, bands, boots}
+	return eventSnapshot{e.number, Summary{e.counts, e.sections}, bands, boots, e.contests, e.archive}
 }
 
 func appendBootProgress(dst []byte, boot *bootState) []byte {
@@ -129,6 +131,7 @@ func (snapshot *eventSnapshot) decode(table *SectionTable) (*eventState, error) 
 	}
 	event := newEventState(snapshot.Number)
 	event.counts, event.sections = snapshot.Summary.Counts, snapshot.Summary.Sections
+	event.contests, event.archive = snapshot.Contests, snapshot.Archive
 	event.bands = make([]bandState, 0, len(snapshot.Bands)/storedBandSize)
 	for stored := range slices.Chunk(snapshot.Bands, storedBandSize) {
 		band, err := parseBandRow(stored, table)
@@ -139,6 +142,11 @@ func (snapshot *eventSnapshot) decode(table *SectionTable) (*eventState, error) 
 		parseBootProgress(stored[bandRowSize+2:], &band.newestBoot)
 		if index := event.addBand(band); band.shakes > 0 {
 			event.leaderboard.update(event.bands, index)
+		}
+	}
+	for _, contest := range event.contests {
+		if len(contest.Scores) > len(event.bands) {
+			return nil, fmt.Errorf("contest %d has %d scores for %d bands", contest.ID, len(contest.Scores), len(event.bands))
 		}
 	}
 	for stored := range slices.Chunk(snapshot.EarlierBoots, storedBootSize) {

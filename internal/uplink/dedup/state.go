@@ -49,6 +49,7 @@ var (
 type Command struct {
 	Bindings     *Bindings     `cbor:",omitempty"`
 	LossCounters *LossCounters `cbor:",omitempty"`
+	Contest      *Contest      `cbor:",omitempty"`
 }
 
 // EncodeCommand returns the log entry for command. currentEvent is the newest event that the proposer knows.
@@ -101,7 +102,7 @@ func (s *State) Apply(entry []byte) ([]Verdict, error) {
 	case kind != kindReports || len(payload)%radio.ReportBodySize != 0:
 		return nil, fmt.Errorf("%w, possibly of a newer version: kind %d with %d bytes", ErrUnreadableEntry, kind, len(payload))
 	}
-	s.currentEvent = max(s.currentEvent, currentEvent)
+	s.advanceEvent(currentEvent)
 	if kind == kindReports {
 		return s.applyReports(payload), nil
 	}
@@ -115,6 +116,8 @@ func (s *State) applyCommand(command Command) error {
 	case command.LossCounters != nil:
 		s.applyLossCounters(command.LossCounters)
 		return nil
+	case command.Contest != nil:
+		return s.applyContest(command.Contest)
 	default:
 		return errors.New("command is empty")
 	}
@@ -143,7 +146,7 @@ type reportBody = [radio.ReportBodySize]byte
 
 // openEvent returns the state of an event, creating it if necessary, or nil if the event accepts no changes.
 func (s *State) openEvent(number uint32) *eventState {
-	if number < FirstEvent || uint64(number) > uint64(s.currentEvent)+maxEventLead {
+	if number < FirstEvent || s.isClosed(number) || uint64(number) > uint64(s.currentEvent)+maxEventLead {
 		return nil
 	}
 	if s.events[number] == nil {

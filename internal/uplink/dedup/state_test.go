@@ -62,13 +62,16 @@ func mustApplyCommand(t fataler, state *State, currentEvent uint32, command Comm
 	}
 }
 
-func decodeBands(t fataler, state *State, rows BandRows) []Band {
-	t.Helper()
-	bands, err := rows.AppendBands(nil, state.GetSectionTable())
-	if err != nil {
-		t.Fatalf("decode bands: %v", err)
+// decodeBands returns a function that takes the results of a query.
+func decodeBands(t fataler, state *State) func(BandRows, error) []Band {
+	return func(rows BandRows, queryErr error) []Band {
+		t.Helper()
+		bands, err := rows.AppendBands(nil, state.GetSectionTable())
+		if err := errors.Join(queryErr, err); err != nil {
+			t.Fatalf("query bands: %v", err)
+		}
+		return bands
 	}
-	return bands
 }
 
 func TestApplyJudgesReportsOfOneBand(t *testing.T) {
@@ -178,7 +181,7 @@ func TestEarlierEventKeepsItsSeating(t *testing.T) {
 	mustApplyCommand(t, state, 1, Command{Bindings: &Bindings{Version: 1, Sections: []string{"A"}, Entries: []Binding{{BandID: 7}}}})
 	applyReports(t, state, newReport(7, 1, 1, 1), newReport(8, 1, 1, 1))
 	mustApplyCommand(t, state, 2, Command{Bindings: &Bindings{Version: 2, Sections: []string{"B"}, Entries: []Binding{{BandID: 7}}}})
-	if bands := decodeBands(t, state, state.ExportBands(1, []string{"A"})); len(bands) != 1 || bands[0].BandID != 7 {
+	if bands := decodeBands(t, state)(state.ExportBands(1, []string{"A"})); len(bands) != 1 || bands[0].BandID != 7 {
 		t.Errorf("section A of event 1 has %+v, expected band 7", bands)
 	}
 }
@@ -227,7 +230,9 @@ func FuzzSnapshotAndEntry(f *testing.F) {
 	state := NewState()
 	bindings, _ := EncodeCommand(1, Command{Bindings: &Bindings{Version: 1, Sections: []string{"A"}, Entries: []Binding{{BandID: 7}}}})
 	counters, _ := EncodeCommand(1, Command{LossCounters: &LossCounters{Node: "gateway/0", Dropped: 1}})
-	for _, entry := range [][]byte{bindings, counters, encodeEntry(1, newReport(7, 1, 1, 1), newReport(7, 2, 1, 1)), encodeEntry(1, newReport(7, 0, 1, 1))} {
+	contest, _ := EncodeCommand(1, Command{Contest: &Contest{ID: 1, Event: 1, EndFrame: OpenEndFrame}})
+	reports := encodeEntry(1, newTimedReport(7, 1, 10, 1), newTimedReport(7, 2, 40, 5), newReport(7, 2, 1, 1))
+	for _, entry := range [][]byte{bindings, counters, contest, reports, encodeEntry(1 + OpenEventCount), reports} {
 		snapshot := mustEncodeSnapshot(f, state)
 		f.Add(snapshot, entry)
 		f.Add(snapshot[:len(snapshot)/2], entry[:len(entry)/2])
@@ -242,8 +247,12 @@ func FuzzSnapshotAndEntry(f *testing.F) {
 		if _, err := state.Apply(entry); errors.Is(err, ErrUnreadableEntry) && !slices.Equal(before, mustEncodeSnapshot(t, state)) {
 			t.Error("an unreadable entry changed the state")
 		}
-		decodeBands(t, state, state.ExportBands(FirstEvent, nil))
-		decodeBands(t, state, state.GetLeaderboard(FirstEvent, 10))
+		if rows, err := state.GetLeaderboard(FirstEvent, 10); err == nil {
+			decodeBands(t, state)(rows, nil)
+			decodeBands(t, state)(state.ExportBands(FirstEvent, nil))
+			result, err := state.GetContestResult(FirstEvent, 1, 10)
+			decodeBands(t, state)(result.Leaders, err)
+		}
 		if _, err := DecodeSnapshot(mustEncodeSnapshot(t, state)); err != nil {
 			t.Errorf("snapshot does not survive a round trip: %v", err)
 		}

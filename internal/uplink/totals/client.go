@@ -66,6 +66,7 @@ type Client struct {
 
 	totalsReads      *readSharer[uint32, Totals]
 	leaderboardReads *readSharer[leaderboardKey, []Band]
+	contestReads     *readSharer[contestKey, ContestResult]
 
 	mutex  sync.Mutex
 	routes map[int]shardRoute
@@ -81,7 +82,7 @@ func NewClient(endpoint *transport.Endpoint, getView func() *control.View) *Clie
 		}
 		return transport.Call[[]shardReply](ctx, endpoint, member, method, requests)
 	}
-	c.totalsReads, c.leaderboardReads = newReadSharer(c.fetchTotals), newReadSharer(c.fetchLeaderboard)
+	c.totalsReads, c.leaderboardReads, c.contestReads = newReadSharer(c.fetchTotals), newReadSharer(c.fetchLeaderboard), newReadSharer(c.fetchContest)
 	return c
 }
 
@@ -112,35 +113,14 @@ func (c *Client) fetchTotals(ctx context.Context, event uint32) (Totals, error) 
 		return Totals{}, err
 	}
 	totals := Totals{Event: event, Sections: []SectionTotals{}}
-	positions := map[string]int{}
-	for shard := range len(replies) {
-		summary, table := replies[shard].Summary, replies[shard].SectionTable
-		if summary == nil || table == nil || len(summary.Sections) > len(table.Sections) {
-			return Totals{}, fmt.Errorf("shard %d gave a summary that does not match its section table", shard)
-		}
-		totals.Add(summary.Counts)
-		for index, section := range table.Sections {
-			var counts dedup.SectionCounts
-			if index < len(summary.Sections) {
-				counts = summary.Sections[index]
-			}
-			if section.IsRetired && counts.Reports == 0 {
-				continue
-			}
-			position, exists := positions[section.Name]
-			if !exists {
-				position, positions[section.Name] = len(totals.Sections), len(totals.Sections)
-				totals.Sections = append(totals.Sections, SectionTotals{Section: section.Name})
-			}
-			totals.Sections[position].Shakes += counts.Shakes
-			totals.Sections[position].Reports += counts.Reports
-		}
+	for _, reply := range replies {
+		totals.Add(reply.Summary.Counts)
 	}
-	if position, exists := positions[UnboundSection]; exists { // Where it first appears depends on the shards.
-		unbound := totals.Sections[position]
-		totals.Sections = append(slices.Delete(totals.Sections, position, position+1), unbound)
+	sections, err := sumSections(replies, func(reply shardReply) []dedup.SectionCounts { return reply.Summary.Sections }, (*dedup.SectionCounts).Add)
+	for _, section := range sections {
+		totals.Sections = append(totals.Sections, SectionTotals{section.name, section.counts.Shakes, section.counts.Reports})
 	}
-	return totals, nil
+	return totals, err
 }
 
 // ReadLeaderboard returns up to limit bands that have shaken, by descending shakes and then ascending ID.
@@ -154,8 +134,7 @@ func (c *Client) ReadLeaderboard(ctx context.Context, event uint32, limit int) (
 
 func (c *Client) fetchLeaderboard(ctx context.Context, key leaderboardKey) ([]Band, error) {
 	bands, err := c.fetchBands(ctx, readSchedule, c.addressAllShards(shardRequest{Operation: operationLeaderboard, Event: key.event, Limit: key.limit}))
-	slices.SortFunc(bands, dedup.CompareBands)
-	return bands[:min(key.limit, len(bands))], err
+	return selectLeaders(bands, key.limit), err
 }
 
 // ReadBands returns those of bandIDs that have reported, in no particular order. It needs only their shards.
@@ -188,16 +167,7 @@ func (c *Client) fetchBands(ctx context.Context, timing schedule, requests []sha
 	if err != nil {
 		return nil, err
 	}
-	bands := []Band{}
-	for shard, reply := range replies {
-		if reply.SectionTable == nil {
-			return nil, fmt.Errorf("shard %d gave no section table", shard)
-		}
-		if bands, err = reply.Bands.AppendBands(bands, reply.SectionTable); err != nil {
-			return nil, fmt.Errorf("shard %d: %w", shard, err)
-		}
-	}
-	return bands, nil
+	return decodeBands(replies)
 }
 
 // SetBindings returns nil once every shard has applied bindings or a later version. It may be repeated after any error.

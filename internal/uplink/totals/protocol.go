@@ -16,6 +16,7 @@ const (
 	operationBands
 	operationExport
 	operationCommand
+	operationContest
 )
 
 type shardRequest struct {
@@ -28,6 +29,7 @@ type shardRequest struct {
 	BandIDs       []uint32       `cbor:"6,keyasint,omitempty"`
 	SectionNames  []string       `cbor:"7,keyasint,omitempty"`
 	Command       *dedup.Command `cbor:"8,keyasint,omitempty"`
+	ContestID     uint32         `cbor:"9,keyasint,omitempty"`
 }
 
 type shardReply struct {
@@ -37,8 +39,9 @@ type shardReply struct {
 	Leader config.Name `cbor:"2,keyasint,omitempty"`
 	// SectionTable is set only if it differs from the hub's.
 	SectionTable *dedup.SectionTable `cbor:"3,keyasint,omitempty"`
-	Summary      *dedup.Summary      `cbor:"4,keyasint,omitempty"`
+	Summary      dedup.Summary       `cbor:"4,keyasint,omitzero"`
 	Bands        dedup.BandRows      `cbor:"5,keyasint,omitempty"`
 	// IsStaleBase is the command's rejection with dedup.ErrStaleBase.
-	IsStaleBase bool `cbor:"6,keyasint,omitempty"`
+	IsStaleBase     bool                  `cbor:"6,keyasint,omitempty"`
+	ContestSections []dedup.ContestCounts `cbor:"7,keyasint,omitempty"`
 }

@@ -84,17 +84,25 @@ func readState(state *dedup.State, request shardRequest) (reply shardReply) {
 	if table := state.GetSectionTable(); table.Digest != request.SectionDigest {
 		reply.SectionTable = table
 	}
+	var err error
 	switch request.Operation {
 	case operationSummary:
-		reply.Summary = new(state.GetSummary(request.Event))
+		reply.Summary = state.GetSummary(request.Event)
 	case operationLeaderboard:
-		reply.Bands = state.GetLeaderboard(request.Event, request.Limit)
+		reply.Bands, err = state.GetLeaderboard(request.Event, request.Limit)
 	case operationBands:
-		reply.Bands = state.GetBands(request.Event, request.BandIDs)
+		reply.Bands, err = state.GetBands(request.Event, request.BandIDs)
 	case operationExport:
-		reply.Bands = state.ExportBands(request.Event, request.SectionNames)
+		reply.Bands, err = state.ExportBands(request.Event, request.SectionNames)
+	case operationContest:
+		var result dedup.ContestResult
+		result, err = state.GetContestResult(request.Event, request.ContestID, request.Limit)
+		reply.Bands, reply.ContestSections = result.Leaders, result.Sections
 	default:
-		reply.Failure = fmt.Sprintf("unknown operation %d", request.Operation)
+		err = fmt.Errorf("unknown operation %d", request.Operation)
+	}
+	if err != nil {
+		reply.Failure = err.Error()
 	}
 	return reply
 }

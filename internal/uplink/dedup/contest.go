@@ -1,0 +1,160 @@
+package dedup
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/serinth-live/serinth/radio"
+)
+
+const (
+	// MaxContestCount is the number of contests that one event can have.
+	MaxContestCount = 64
+	// MaxShakesPerSecond is the highest rate that counts in a contest.
+	MaxShakesPerSecond = 15
+	// OpenEndFrame is the EndFrame of a contest whose end is not known yet.
+	OpenEndFrame = math.MaxUint32
+)
+
+// Contest is a window of venue time in which shakes are scored.
+//
+// A band reports only a cumulative count, so the increase between two of its counted reports is spread
+// evenly over the time between them, and a contest gets the share that falls in its window.
+// That also holds across lost reports: shakes saved up in a dead zone cannot flood a later contest.
+// The increase is excluded if either report says that the band is not worn, or if it exceeds MaxShakesPerSecond.
+//
+// A shard scores only reports that it applies after the contest's command, and never takes a score back.
+// The start and the end should therefore be a little in the future when they are submitted.
+type Contest struct {
+	// ID is unique within the event.
+	ID    uint32
+	Event uint32
+	// The window is the frames from StartFrame up to, but not including, EndFrame.
+	// A later command for the same contest can only lower EndFrame.
+	StartFrame, EndFrame uint32
+}
+
+// ContestCounts are the sums of a contest, or of one section in it.
+type ContestCounts struct {
+	_      struct{} `cbor:",toarray"`
+	Shakes uint64   `json:"shakes"`
+	// ExcludedShakes came from bands that were not worn, or at an impossible rate.
+	ExcludedShakes uint64 `json:"excluded_shakes"`
+	// Participants is the number of bands that have scored.
+	Participants uint64 `json:"participants"`
+}
+
+// Add adds other to c.
+func (c *ContestCounts) Add(other ContestCounts) {
+	c.Shakes += other.Shakes
+	c.ExcludedShakes += other.ExcludedShakes
+	c.Participants += other.Participants
+}
+
+// contestState is one shard's part of one contest. It is stored in snapshots as it is.
+type contestState struct {
+	Contest
+	// Scores is indexed like the event's bands, and Sections like the section table. Both may be shorter.
+	// At MaxShakesPerSecond no score reaches 32 bits within the range of frame numbers.
+	Scores   []uint32
+	Sections []ContestCounts
+}
+
+func (s *State) applyContest(contest *Contest) error {
+	event := s.openEvent(contest.Event)
+	if event == nil {
+		return fmt.Errorf("event %d does not accept contests", contest.Event)
+	}
+	if known := event.findContest(contest.ID); known != nil {
+		known.EndFrame = min(known.EndFrame, contest.EndFrame)
+		return nil
+	}
+	if len(event.contests) == MaxContestCount {
+		return fmt.Errorf("event %d already has %d contests", contest.Event, MaxContestCount)
+	}
+	event.contests = append(event.contests, contestState{Contest: *contest})
+	return nil
+}
+
+func (e *eventState) findContest(contestID uint32) *contestState {
+	if index := slices.IndexFunc(e.contests, func(contest contestState) bool { return contest.ID == contestID }); index >= 0 {
+		return &e.contests[index]
+	}
+	return nil
+}
+
+// scoreShakes shares out the increase between two consecutive newest reports of a band.
+func (e *eventState) scoreShakes(bandIndex int32, previous, current Telemetry, increase uint64) {
+	if previous.Frame == 0 || current.Frame == 0 {
+		return // Without both times, nothing shows that the shakes were made in a window.
+	}
+	end := uint64(current.Frame)
+	start := min(uint64(previous.Frame), end-1)
+	// One spare frame and one spare shake cover the rounding of the times and of the count.
+	isValid := previous.IsWorn && current.IsWorn && increase <= MaxShakesPerSecond*(end-start+1)/radio.FrameRate+1
+	// Rounding the cumulative share makes adjacent contests divide the increase exactly.
+	getShareUntil := func(frame uint32) uint64 {
+		return increase * (min(max(uint64(frame), start), end) - start) / (end - start)
+	}
+	for index := range e.contests {
+		contest := &e.contests[index]
+		if uint64(contest.EndFrame) <= start || contest.EndFrame <= contest.StartFrame {
+			continue
+		}
+		share := getShareUntil(contest.EndFrame) - getShareUntil(contest.StartFrame)
+		if share == 0 {
+			continue
+		}
+		section := extendTo(&contest.Sections, e.bands[bandIndex].section)
+		if !isValid {
+			section.ExcludedShakes += share
+			continue
+		}
+		score := extendTo(&contest.Scores, bandIndex)
+		section.Participants += countIf(*score == 0)
+		section.Shakes += share
+		*score += uint32(share)
+	}
+}
+
+// extendTo returns the element at index, first appending zeros if the slice is too short.
+func extendTo[T any](elements *[]T, index int32) *T {
+	if missingCount := int(index) + 1 - len(*elements); missingCount > 0 {
+		*elements = append(*elements, make([]T, missingCount)...)
+	}
+	return &(*elements)[index]
+}
+
+// ContestResult is one shard's part of a contest's result.
+type ContestResult struct {
+	// Sections is indexed like the shard's section table, and may be shorter than it.
+	Sections []ContestCounts
+	// Leaders has the best bands first. Their shakes are their scores in the contest.
+	Leaders BandRows
+}
+
+// GetContestResult returns a contest's sums and up to limit of its bands. An unknown contest has none of either.
+func (s *State) GetContestResult(eventNumber, contestID uint32, limit int) (result ContestResult, err error) {
+	event, err := s.loadEvent(eventNumber)
+	if err != nil {
+		return result, err
+	}
+	contest := event.findContest(contestID)
+	if contest == nil {
+		return result, nil
+	}
+	best := topRanks{limit: limit}
+	for index, score := range contest.Scores {
+		if best.mayInclude(uint64(score)) {
+			best.add(rank{uint64(score), event.bands[index].id, int32(index)})
+		}
+	}
+	for _, rank := range best.getSorted() {
+		band := event.bands[rank.index]
+		band.shakes = rank.shakes
+		result.Leaders = appendBandRow(result.Leaders, &band)
+	}
+	result.Sections = slices.Clone(contest.Sections)
+	return result, nil
+}
