@@ -91,8 +91,7 @@ func (e *eventState) scoreShakes(bandIndex int32, previous, current Telemetry, i
 	}
 	end := uint64(current.Frame)
 	start := min(uint64(previous.Frame), end-1)
-	// One spare frame and one spare shake cover the rounding of the times and of the count.
-	isValid := previous.IsWorn && current.IsWorn && increase <= MaxShakesPerSecond*(end-start+1)/radio.FrameRate+1
+	isValid := previous.IsWorn && current.IsWorn && increase <= getMaxShakes(end-start)
 	// Rounding the cumulative share makes adjacent contests divide the increase exactly.
 	getShareUntil := func(frame uint32) uint64 {
 		return increase * (min(max(uint64(frame), start), end) - start) / (end - start)
@@ -107,15 +106,21 @@ func (e *eventState) scoreShakes(bandIndex int32, previous, current Telemetry, i
 			continue
 		}
 		section := extendTo(&contest.Sections, e.bands[bandIndex].section)
-		if !isValid {
+		score := extendTo(&contest.Scores, bandIndex)
+		// The second limit stops a faulty band that reports the same period again and again.
+		if !isValid || uint64(*score)+share > getMaxShakes(min(end, uint64(contest.EndFrame))-uint64(contest.StartFrame)) {
 			section.ExcludedShakes += share
 			continue
 		}
-		score := extendTo(&contest.Scores, bandIndex)
 		section.Participants += countIf(*score == 0)
 		section.Shakes += share
 		*score += uint32(share)
 	}
+}
+
+// getMaxShakes allows one spare frame and one spare shake, for the rounding of the times and of the count.
+func getMaxShakes(frameCount uint64) uint64 {
+	return MaxShakesPerSecond*(frameCount+1)/radio.FrameRate + 1
 }
 
 // extendTo returns the element at index, first appending zeros if the slice is too short.

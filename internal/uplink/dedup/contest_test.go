@@ -50,6 +50,7 @@ func TestContestGetsItsShareOfEachIncrease(t *testing.T) {
 		"taken off and put on again": {[]radio.Report{at(1, 1000, 0), unworn, at(3, 1180, 50), at(4, 1270, 55)}, 5, 50},
 		"highest possible rate":      {[]radio.Report{at(1, 1000, 0), at(2, 1090, 46)}, 46, 0},
 		"impossible rate":            {[]radio.Report{at(1, 1000, 0), at(2, 1090, 47)}, 0, 47},
+		"same period twice":          {[]radio.Report{at(1, 1000, 0), at(2, 1090, 40), at(3, 1000, 40), at(4, 1090, 80)}, 40, 40},
 		"clock stepped back":         {[]radio.Report{at(1, 1200, 0), at(2, 1100, 1000)}, 0, 1000},
 	} {
 		t.Run(name, func(t *testing.T) {
