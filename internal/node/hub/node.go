@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/serinth-live/serinth/internal/api"
+	"github.com/serinth-live/serinth/internal/consensus"
 	"github.com/serinth-live/serinth/internal/control"
 	"github.com/serinth-live/serinth/internal/downlink/show"
 	"github.com/serinth-live/serinth/internal/platform"
@@ -24,6 +25,8 @@ type node struct {
 	playback *show.Playback
 	totals   *totals.Client
 	api      *api.Server
+	// group is the control log. It is set after the services' constructors have run.
+	group *consensus.Group
 
 	workers       []worker
 	statusSources map[string]statusSource

@@ -1,6 +1,7 @@
 package hub
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
@@ -16,7 +17,9 @@ func (n *node) addStatus(name string, source statusSource) { n.statusSources[nam
 
 // GetServingProblems implements [api.Health].
 func (n *node) GetServingProblems() (problems []string) {
-	if !n.machine.IsCaughtUp() {
+	if missing := n.group.GetStatus().MissingVoters; len(missing) > 0 {
+		problems = append(problems, fmt.Sprintf("cannot start until %v answer", missing))
+	} else if !n.machine.IsCaughtUp() {
 		problems = append(problems, "has not caught up with the control log")
 	} else if n.machine.GetLeader() == "" {
 		problems = append(problems, "the control log has no leader")
@@ -35,7 +38,7 @@ func (n *node) GetStatus() control.Status {
 	} else if loaded == nil || loaded.Version != state.Version {
 		problems = append(problems, "is loading the venue")
 	}
-	details := map[string]any{"applied_index": n.machine.GetAppliedIndex(), "clock_error_ns": n.clock.Read().Error}
+	details := map[string]any{"term": n.group.GetStatus().Term, "applied_index": n.machine.GetAppliedIndex(), "clock_error_ns": n.clock.Read().Error}
 	for _, name := range slices.Sorted(maps.Keys(n.statusSources)) {
 		serviceDetails, serviceProblems := n.statusSources[name]()
 		if problems = append(problems, serviceProblems...); serviceDetails != nil {
