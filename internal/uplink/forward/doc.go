@@ -4,9 +4,9 @@
 //
 //	heard = acknowledged + refused + dropped + queued.
 //
-// A gateway is connected to every aggregator, and each aggregator announces the leaders that it knows.
+// A gateway is connected to every aggregator, and each aggregator announces the shards that it leads.
 // The announcement with the highest term wins, so unanswered batches move to a new leader as soon as
-// any replica has heard of it. Sending a copy twice is always safe.
+// it is elected, without a timeout. Sending a copy twice is always safe.
 //
 // The router is the core, without I/O or a clock. [Forwarder] is its shell.
 package forward

@@ -9,7 +9,7 @@ import (
 )
 
 // minStallTimeout is how long a link with unanswered batches may be silent, beyond a few round trips.
-// It does not bound failover, which follows the other replicas' routes. It replaces a connection
+// It does not bound failover, which follows the new leader's routes. It replaces a connection
 // whose peer has vanished, or whose TCP retransmissions have backed off during a partition.
 const minStallTimeout = 2 * time.Second
 
@@ -87,24 +87,20 @@ func (r *router) handleRoutes(from *link, routes ingest.Routes) bool {
 
 // updateLeaders derives each shard's leader from the current routes alone, so that nothing stale outlives a connection.
 func (r *router) updateLeaders() (hasNewLeader bool) {
-	newest := make([]ingest.ShardLeader, len(r.shards))
-	for _, announcer := range r.links {
-		for _, leader := range announcer.routes.Leaders {
-			if leader.Shard < len(newest) && leader.Term > newest[leader.Shard].Term {
-				newest[leader.Shard] = leader
+	routes := make([]route, len(r.shards))
+	for _, claimant := range r.links {
+		for _, led := range claimant.routes.LedShards {
+			if led.Shard < len(routes) && led.Term > routes[led.Shard].term {
+				routes[led.Shard] = route{claimant, led.Term}
 			}
 		}
 	}
-	for index := range r.shards {
+	for index, current := range routes {
 		shard := &r.shards[index]
-		var leader *link
-		if newest[index].Term > 0 {
-			leader = r.links[newest[index].AggregatorIndex]
-		}
-		if leader != nil && (leader != shard.leader || newest[index].Term != shard.term) {
+		if current.leader != nil && current != shard.route {
 			hasNewLeader, shard.backlogResumesAt = true, 0
 		}
-		shard.leader, shard.term = leader, newest[index].Term
+		shard.route = current
 	}
 	if hasNewLeader {
 		for _, former := range r.links {

@@ -19,12 +19,16 @@ const (
 	overloadBackoff = 250 * time.Millisecond
 )
 
+// route is the connected aggregator that claims to lead a shard in the highest term. Its leader is nil if none does.
+type route struct {
+	leader *link
+	term   uint64
+}
+
 // shardState is the queue and the route of one shard.
 type shardState struct {
 	shardQueue
-	// leader is nil while no connected aggregator is known to lead the shard.
-	leader           *link
-	term             uint64
+	route
 	backlogResumesAt time.Duration
 }
 

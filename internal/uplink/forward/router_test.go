@@ -56,18 +56,18 @@ func (f *fixture) hear(count int) {
 	f.addPackets(packets)
 }
 
-// announce makes from say that the aggregator with leaderIndex leads every shard.
-func (f *fixture) announce(from *link, leaderIndex int, term uint64) bool {
+// announce makes from claim every shard in term, or none if term is 0.
+func (f *fixture) announce(from *link, term uint64) bool {
 	routes := ingest.Routes{Credit: testCredit}
 	for shard := range f.shards {
-		routes.Leaders = append(routes.Leaders, ingest.ShardLeader{Shard: shard, AggregatorIndex: leaderIndex, Term: term})
+		routes.LedShards = append(routes.LedShards, ingest.LedShard{Shard: shard, Term: term})
 	}
 	return f.handleRoutes(from, routes)
 }
 
-func (f *fixture) connect(index, leaderIndex int, term uint64) *link {
+func (f *fixture) connect(index int, term uint64) *link {
 	added := f.addLink(index, 0)
-	f.announce(added, leaderIndex, term)
+	f.announce(added, term)
 	return added
 }
 
@@ -90,7 +90,7 @@ func repeatVerdict(verdict dedup.Verdict, count int) ingest.VerdictRun {
 
 func TestEachVerdictSettlesItsOwnCopies(t *testing.T) {
 	f := newFixture(t, 1)
-	leader := f.connect(0, 0, 1)
+	leader := f.connect(0, 1)
 	f.hear(6)
 	f.addPackets([][]byte{make([]byte, radio.ReportSize-1), nil})
 	f.answer(leader, f.flushTo(leader)[0].ID, repeatVerdict(dedup.VerdictAcknowledged, 2), repeatVerdict(dedup.VerdictRetryLater, 1),
@@ -108,15 +108,15 @@ func TestEachVerdictSettlesItsOwnCopies(t *testing.T) {
 	}
 }
 
-func TestSilentLeaderIsLeftOnAnotherReplicasAnnouncement(t *testing.T) {
+func TestSilentLeaderIsLeftWhenItsSuccessorAnnounces(t *testing.T) {
 	f := newFixture(t, 1)
-	paused, successor := f.connect(0, 0, 1), f.connect(1, 0, 1)
+	paused, successor := f.connect(0, 1), f.connect(1, 0)
 	f.hear(3)
 	original := f.flushTo(paused)[0]
-	if !f.announce(successor, 1, 2) {
+	if !f.announce(successor, 2) {
 		t.Error("a higher term is not reported as a new leader")
 	}
-	if f.announce(paused, 0, 1) {
+	if f.announce(paused, 1) {
 		t.Error("a lower term is reported as a new leader")
 	}
 	resent := f.flushTo(successor)
@@ -134,7 +134,7 @@ func TestFreshCopiesPrecedeALimitedBacklog(t *testing.T) {
 	f := newFixture(t, 1)
 	f.hear(8 * ingest.MaxBatchSize)
 	f.flush(f.now)
-	leader := f.connect(0, 0, 1)
+	leader := f.connect(0, 1)
 	f.hear(1)
 	var firstNumbers []uint32
 	for _, batch := range f.flushTo(leader) {
@@ -161,7 +161,7 @@ func TestOverflowDropsTheOldestAndCountsThem(t *testing.T) {
 
 func TestWrongAnswerSettlesNothing(t *testing.T) {
 	f := newFixture(t, 1)
-	leader := f.connect(0, 0, 1)
+	leader := f.connect(0, 1)
 	f.hear(3)
 	batchID := f.flushTo(leader)[0].ID
 	for answeredID, count := range map[uint32]int{batchID: 4, batchID + 1: 3, batchID + 2: 0} {
@@ -194,8 +194,8 @@ func TestEveryCopyGetsExactlyOneOutcome(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"hear":       func(t *rapid.T) { f.hear(rapid.IntRange(1, 7000).Draw(t, "count")) },
 			"flush":      func(*rapid.T) { f.now += overloadBackoff / 2; f.flush(f.now) },
-			"connect":    func(t *rapid.T) { f.connect(drawIndex(t), drawIndex(t), rapid.Uint64Range(1, 9).Draw(t, "term")) },
-			"announce":   func(t *rapid.T) { f.announce(drawLink(t), drawIndex(t), rapid.Uint64Range(1, 9).Draw(t, "term")) },
+			"connect":    func(t *rapid.T) { f.connect(drawIndex(t), rapid.Uint64Range(0, 9).Draw(t, "term")) },
+			"announce":   func(t *rapid.T) { f.announce(drawLink(t), rapid.Uint64Range(0, 9).Draw(t, "term")) },
 			"disconnect": func(t *rapid.T) { f.removeLink(drawLink(t)) },
 			"answer": func(t *rapid.T) {
 				answerAll(drawLink(t), func() dedup.Verdict { return dedup.Verdict(rapid.IntRange(0, 3).Draw(t, "verdict")) })
@@ -208,7 +208,7 @@ func TestEveryCopyGetsExactlyOneOutcome(t *testing.T) {
 				}
 			},
 		})
-		leader := f.connect(0, 0, 10)
+		leader := f.connect(0, 10)
 		for range QueueCapacity / ingest.MaxBatchSize {
 			f.flush(f.now)
 			answerAll(leader, func() dedup.Verdict { return dedup.VerdictAcknowledged })

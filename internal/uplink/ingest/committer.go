@@ -46,7 +46,7 @@ func newCommitter(node *config.Node, replicas *replica.Set, metrics *metrics) *c
 
 // admit takes over admitted and answers it, now or later. It borrows the batch's copies.
 func (c *committer) admit(batch Batch, admitted *request) {
-	if target := c.replicas.GetReplica(batch.Shard); target == nil || target.GetStatus().Leader != c.node.Name {
+	if target := c.replicas.GetReplica(batch.Shard); target == nil || !target.GetStatus().IsLeader {
 		answerWhole(admitted, batch, dedup.VerdictNotLeader)
 		return
 	}

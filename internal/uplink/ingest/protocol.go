@@ -16,7 +16,7 @@ const Service = "ingest"
 //
 //	KindBatch, from the gateway:       | batch ID (4) | shard (2) | copy (32) ... |
 //	KindVerdicts, from the aggregator: | batch ID (4) | ( verdict (1) | copy count (2) ) ... |
-//	KindRoutes, from the aggregator:   | credit (4) | ( shard (2) | leader's index (2) | term (8) ) ... |
+//	KindRoutes, from the aggregator:   | credit (4) | ( shard (2) | term (8) ) ... |
 const (
 	KindBatch    = 1
 	KindVerdicts = 2
@@ -24,7 +24,7 @@ const (
 
 	batchHeaderSize = 6
 	verdictRunSize  = 3
-	routeSize       = 12
+	routeSize       = 10
 )
 
 const (
@@ -104,25 +104,22 @@ func ParseVerdicts(dst []VerdictRun, payload []byte) (batchID uint32, runs []Ver
 // Routes is what an aggregator tells a gateway on connection and after every change. It replaces the previous one.
 type Routes struct {
 	// Credit is the total cost of the batches that the gateway may have unanswered on this connection.
-	Credit int
-	// Leaders lists those of the aggregator's shards whose leader it knows.
-	Leaders []ShardLeader
+	Credit    int
+	LedShards []LedShard
 }
 
-// ShardLeader says which aggregator leads a shard in a Raft term.
-type ShardLeader struct {
-	Shard           int
-	AggregatorIndex int
-	Term            uint64
+// LedShard is a shard that an aggregator leads, and the Raft term in which it does.
+type LedShard struct {
+	Shard int
+	Term  uint64
 }
 
 // AppendRoutes appends the encoding of routes.
 func AppendRoutes(dst []byte, routes Routes) []byte {
 	dst = binary.LittleEndian.AppendUint32(dst, uint32(routes.Credit))
-	for _, leader := range routes.Leaders {
-		dst = binary.LittleEndian.AppendUint16(dst, uint16(leader.Shard))
-		dst = binary.LittleEndian.AppendUint16(dst, uint16(leader.AggregatorIndex))
-		dst = binary.LittleEndian.AppendUint64(dst, leader.Term)
+	for _, led := range routes.LedShards {
+		dst = binary.LittleEndian.AppendUint16(dst, uint16(led.Shard))
+		dst = binary.LittleEndian.AppendUint64(dst, led.Term)
 	}
 	return dst
 }
@@ -134,11 +131,7 @@ func ParseRoutes(payload []byte) (Routes, error) {
 	}
 	routes := Routes{Credit: int(binary.LittleEndian.Uint32(payload))}
 	for route := range slices.Chunk(payload[4:], routeSize) {
-		routes.Leaders = append(routes.Leaders, ShardLeader{
-			Shard:           int(binary.LittleEndian.Uint16(route)),
-			AggregatorIndex: int(binary.LittleEndian.Uint16(route[2:])),
-			Term:            binary.LittleEndian.Uint64(route[4:]),
-		})
+		routes.LedShards = append(routes.LedShards, LedShard{int(binary.LittleEndian.Uint16(route)), binary.LittleEndian.Uint64(route[2:])})
 	}
 	return routes, nil
 }

@@ -14,7 +14,7 @@ func TestMessagesMatchTheDocumentedBytes(t *testing.T) {
 	for name, test := range map[string]struct{ actual, expected []byte }{
 		"batch":    {Batch{ID: 7, Shard: 2}.AppendHeader(nil), []byte{7, 0, 0, 0, 2, 0}},
 		"verdicts": {AppendVerdicts(nil, 7, runs), []byte{7, 0, 0, 0, 0, 2, 0, 3, 1, 0, 0, 1, 0}},
-		"routes":   {AppendRoutes(nil, Routes{2048, []ShardLeader{{2, 1, 9}}}), []byte{0, 8, 0, 0, 2, 0, 1, 0, 9, 0, 0, 0, 0, 0, 0, 0}},
+		"routes":   {AppendRoutes(nil, Routes{2048, []LedShard{{2, 9}}}), []byte{0, 8, 0, 0, 2, 0, 9, 0, 0, 0, 0, 0, 0, 0}},
 	} {
 		if !slices.Equal(test.actual, test.expected) {
 			t.Errorf("%s: bytes are %x, expected %x", name, test.actual, test.expected)

@@ -104,8 +104,8 @@ func (s *Server) announceRoutes() {
 func (s *Server) getRoutes() Routes {
 	routes := Routes{Credit: int(s.credit.Load())}
 	for _, replica := range s.replicas.GetReplicas() {
-		if status := replica.GetStatus(); status.Leader != "" {
-			routes.Leaders = append(routes.Leaders, ShardLeader{replica.GetShard(), status.Leader.Index(), status.Term})
+		if status := replica.GetStatus(); status.IsLeader {
+			routes.LedShards = append(routes.LedShards, LedShard{replica.GetShard(), status.Term})
 		}
 	}
 	return routes

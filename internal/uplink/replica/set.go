@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -81,8 +82,7 @@ func (s *Set) Run(ctx context.Context) error {
 		return err
 	case err := <-s.failures:
 		cancel()
-		<-hostResult
-		return err
+		return errors.Join(err, <-hostResult)
 	}
 }
 
