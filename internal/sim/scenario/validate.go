@@ -113,7 +113,7 @@ func checkDuration(f field, duration time.Duration) {
 }
 
 func (b Bands) validate(f field) {
-	checkRange(f.getKey("report_interval"), b.ReportInterval, 10*time.Millisecond, time.Minute)
+	checkRange(f.getKey("report_interval"), b.ReportInterval, 100*time.Millisecond, time.Minute) // What beacons can ask.
 	checkRange(f.getKey("hot_report_interval"), b.HotReportInterval, 10*time.Millisecond, time.Minute)
 	checkRange(f.getKey("clock_drift_ppm"), b.ClockDriftPPM, 0, maxDriftPPM)
 	checkRange(f.getKey("shake_zipf"), b.ShakeZipf, 0, 10)

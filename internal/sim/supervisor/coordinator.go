@@ -29,9 +29,6 @@ const (
 	drainTimeout  = time.Minute
 	// finishTimeout limits the wait for other machines' results.
 	finishTimeout = 3 * time.Minute
-
-	// minReportInterval is the shortest interval that beacons can ask of bands.
-	minReportInterval = 100 * time.Millisecond
 )
 
 func (m *Machine) getPhaseLead() int64 {
@@ -65,7 +62,7 @@ func (m *Machine) scheduleShow(ctx context.Context) error {
 	if _, err := m.API.PutVenue(ctx, request); err != nil {
 		return explainError(ctx, "load the venue", err)
 	}
-	if err := m.API.SetReportInterval(ctx, max(s.Bands.ReportInterval, minReportInterval)); err != nil {
+	if err := m.API.SetReportInterval(ctx, s.Bands.ReportInterval); err != nil {
 		return explainError(ctx, "set the report interval", err)
 	}
 	if err := m.waitForProblems(ctx, "the cluster and the bands", func() []string { return m.listSetupProblems(ctx) }); err != nil {
