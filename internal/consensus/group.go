@@ -116,7 +116,7 @@ func (g *Group) SetPreferredLeader(name config.Name) {
 	g.host.updateNode(func() { g.host.node.SetPreferredLeader(g.id, getNodeID(name)) })
 }
 
-// TransferLeadership, on the leader, returns once the voter successor leads.
+// TransferLeadership returns once the voter successor leads. Call it on the leader.
 // The leadership returns to a healthy preferred leader after two seconds.
 func (g *Group) TransferLeadership(ctx context.Context, successor config.Name) error {
 	if !slices.Contains(g.GetStatus().Voters, successor) {
@@ -125,7 +125,7 @@ func (g *Group) TransferLeadership(ctx context.Context, successor config.Name) e
 	return g.repeatStep(ctx, func() (bool, error) { return g.host.node.StepTransfer(g.id, getNodeID(successor)) })
 }
 
-// ChangeMembership, on the leader, changes the membership one node at a time until it equals target.
+// ChangeMembership changes the membership one node at a time until it equals target. Call it on the leader.
 // A new voter must run a replica, and first catches up as a learner. If target removes the leader, it hands over
 // and returns a [NotLeaderError]. After any error, calling it again on the current leader continues the change.
 func (g *Group) ChangeMembership(ctx context.Context, target Membership) error {

@@ -103,7 +103,7 @@ func (r *replica) chooseMembershipChange(target Membership) *pb.ConfChange {
 	}
 	for i, id := range current.Voters {
 		remaining := Membership{Voters: slices.Delete(slices.Clone(current.Voters), i, i+1)}
-		if target.HasVoter(id) || id == r.node.config.ID || isPromotionPending && r.isResponsive(id) ||
+		if target.HasVoter(id) || id == r.node.config.ID || isPromotionPending && (r.isResponsive(id) || len(remaining.Voters) < 2) ||
 			r.countResponsive(remaining.Voters) < remaining.getQuorumSize() {
 			continue
 		}

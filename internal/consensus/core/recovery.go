@@ -211,7 +211,7 @@ func (r *replica) updateRecovery() {
 	case r.log.state.IsIncomplete:
 		r.log.state.IsIncomplete, d.isDirty = false, true
 	case d.syncedLast.Index > 0 && !d.isSyncedIncomplete:
-		r.recovery = recovery{phase: phaseRecovered, applied: c.applied}
+		r.recovery = recovery{phase: phaseRecovered, target: c.target}
 		r.isStepped = true
 		r.scheduleFirstCampaign(0)
 	}
@@ -228,9 +228,9 @@ func (r *replica) tickRecovery() {
 	}
 }
 
-// hasCaughtUp requires an entry of the current term, because after a power cut every stored commit index is stale.
+// hasCaughtUp compares with the target and not with a commit index, because after a power cut all of those are stale.
 func (r *replica) hasCaughtUp() bool {
-	return r.recovery.phase == phaseRecovered && r.leader != 0 && r.applied.Term == r.log.state.Term && r.applied.Index >= r.recovery.applied
+	return r.recovery.phase == phaseRecovered && r.leader != 0 && !r.applied.IsBefore(r.recovery.target)
 }
 
 // admitMessage reports whether the library may see message, which it can modify.
@@ -250,6 +250,8 @@ func (r *replica) admitMessage(message *pb.Message) bool {
 		return c.phase == phaseRecovered || !isAbstaining && !(Position{message.GetLogTerm(), message.GetIndex()}).IsBefore(c.target)
 	case pb.MsgTimeoutNow:
 		return c.phase == phaseRecovered
+	case pb.MsgReadIndex:
+		return r.role == raft.StateLeader // The library would forward it under the requester's ID. The requester retries.
 	case pb.MsgHeartbeat:
 		// The commit index relies on the leader's record of this log, which can predate a loss.
 		// A log that ends in the leader's term is known to be a prefix of the leader's.
