@@ -70,7 +70,9 @@ func Run(ctx context.Context, env *platform.Environment, options Options) error 
 		}
 		return nil
 	})
-	return group.Wait()
+	err = group.Wait()
+	env.Logger.Info("gateway stopped", "downlink", transmitter.GetStatus().Counters)
+	return err
 }
 
 // newBeacon returns the fields of a beacon that come from the control log.
