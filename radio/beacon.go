@@ -97,13 +97,13 @@ func AppendBeacon(dst []byte, key Key, beacon *Beacon) []byte {
 	if beacon.IsProbing && beacon.Error <= maxBeaconError {
 		flags |= beaconProbingFlag
 	}
-	errorMicroseconds := (min(beacon.Error, maxBeaconError) + time.Microsecond - 1) / time.Microsecond
+	encodedError := uint16((min(beacon.Error, maxBeaconError) + time.Microsecond - 1) / time.Microsecond)
 	start := len(dst)
 	dst = append(dst, byte(KindBeacon))
 	dst = binary.LittleEndian.AppendUint16(dst, beacon.Gateway)
 	dst = binary.LittleEndian.AppendUint32(dst, beacon.Epoch)
 	dst = binary.LittleEndian.AppendUint64(dst, uint64(beacon.Time))
-	dst = binary.LittleEndian.AppendUint16(dst, uint16(errorMicroseconds))
+	dst = binary.LittleEndian.AppendUint16(dst, encodedError)
 	dst = binary.LittleEndian.AppendUint16(dst, beacon.ProbeCount)
 	dst = binary.LittleEndian.AppendUint16(dst, beacon.Event)
 	dst = binary.LittleEndian.AppendUint16(dst, uint16(min(beacon.ReportInterval, MaxReportInterval)/time.Millisecond))

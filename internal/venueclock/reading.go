@@ -11,7 +11,7 @@ const (
 	// any two hubs or gateways: 100 ppm each.
 	MaxDriftPPM = 200
 	// MaxError is the largest error of a synchronised reading. Holdover reaches
-	// it after MaxError / MaxDriftPPM = 50 s.
+	// it after MaxError / MaxDriftPPM = 50 s at the earliest.
 	MaxError = 10 * time.Millisecond
 )
 

@@ -13,9 +13,11 @@ import (
 
 const (
 	// sampleLifetime bounds how long after a master's confirmation any device can
-	// still act on it: radio.MaxBandError / MaxDriftPPM = 65 s, plus the frames
-	// that hubs render ahead.
-	sampleLifetime = 90 * time.Second
+	// still act on it. Intersecting the intervals of two devices can cancel their
+	// own drift but not the master's 100 ppm, and unknown handovers can narrow the
+	// result by half their budget: (13 ms + 2.5 ms) / 100 ppm = 155 s. The rest
+	// covers the frames that hubs render ahead.
+	sampleLifetime = 160 * time.Second
 	// leaseDuration is how far ahead a master leases frame numbers. It renews the
 	// lease when less than leaseRenewalThreshold remains.
 	leaseDuration         = sampleLifetime + time.Minute
