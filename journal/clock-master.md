@@ -1,0 +1,44 @@
+# Choosing and replacing the clock master
+
+## Problem
+
+Venue time is one hub's clock. That hub can die, pause, be partitioned or get a slow link, and replacing it must cost no frame and never make a band play outside 20 ms.
+
+## Who takes over
+
+| Option | Verdict |
+|---|---|
+| The Raft leader is the master | Every election would move the clock. Not built |
+| The leader takes over when it loses the master | A leader on a 10 ms link keeps its leadership, and would give every gateway a 10 ms error. Not built |
+| Any hub that reaches a majority better than it reaches the master | On paper, with A–C cut and B reaching both, A and C take turns until the handover budget is gone. Not built |
+| Probe replies carry a vote, and a hub claims when a majority has lost the master | Chosen. It needs no extra message, and the log's compare-and-set on the term settles ties |
+
+Holdover costs only 0.2 ms a second, so detection can be slow and calm: the best probe of one second, then half a second of agreement.
+In the model, a kill, instant restart, pause, partition, one-way partition, 800 ms link or 15 ms asymmetric link at the master gives exactly one handover,
+no skipped frame and a play error under 2.5 ms, with one-way link delays of 0.05 and 1.2 ms (`TestLosingTheMasterCostsNoFrame`).
+
+## A master without a quorum is in holdover too
+
+The plan let a surviving master run on to the end of the frame lease. But it cannot tell "the others are dead" from "the others replaced me".
+In the second case two masters of one epoch drift apart at up to 200 ppm, and both claim no error. With the master always exact, 388 of 2,000 seeds produced a
+reading outside its own bound. With a linearizable read every 250 ms, and the master's error counted from the start of the last one, none did.
+The price: with two of three hubs dead the picture lasts 40 to 50 s, not minutes.
+
+## The handover budget, and a wrong guess
+
+Each handover can step time by the claimant's error, and a band in holdover hears of none. So the steps within one sample's lifetime may add up to 5 ms at most.
+Without that limit 48 of 2,000 seeds had a node more than 5 ms of handovers behind, though none of them had yet played outside 20 ms when it was stopped.
+
+I first set the lifetime to 13 ms / 200 ppm = 65 s, plus a margin. A test that expected every band to have lost its lock 70 s after the last master failed,
+for bands that hear several gateways. The intervals were correct: two oscillators at opposite limits widen in opposite directions, and their intersection
+cancels their own drift. Only the master's 100 ppm remains, so a sample can live for 130 s, and 155 s if unknown handovers narrow it further.
+The lifetime also sizes the frame lease, so the first value could have let an old epoch's frame numbers run into a new one's. It is now 160 s, and the test checks that constant.
+
+The budget is 5 ms where 3 were planned, because a handover costs 0.6 ms plus half a round trip, and 3 ms would allow only one between separate machines.
+Even so only two fit in 160 s at a 3 ms round trip; a third starts an epoch. Carrying the age of the master's confirmation in every probe would cut the lifetime to about 100 s.
+I did not build it: one more field and rule everywhere, for a case that needs three lost masters in three minutes.
+
+## Probing
+
+Gateways rotate through all hubs instead of tracking the best. That needs no state, spreads 640 gateways evenly, and a dead hub costs a third of the probes,
+which is one more beacon before a lock. Intersecting intervals replaces a median or a delay threshold: a slow probe is a wide interval, and changes nothing.
