@@ -98,7 +98,7 @@ func (r *replica) sendProbe(peer NodeID, nonce uint64) {
 }
 
 func (r *replica) startProbing() {
-	r.recovery.roundCount, r.recovery.highestTerm, r.recovery.highestLast = 0, 0, Position{}
+	r.recovery.roundCount, r.recovery.highestTerm, r.recovery.highestLast = 0, 0, r.log.getLast()
 	r.startRound()
 }
 
