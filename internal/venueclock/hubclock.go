@@ -115,7 +115,8 @@ func (h *hubClock) startRound(voters []config.Name) {
 // only happens once this hub's error is too large for any handover.
 func (h *hubClock) getClaim(now radio.LocalTime, wall time.Time) (claim, bool) {
 	term, reading, rounds := h.state.GetTerm(), h.tracker.read(now), h.election.quorumRoundCount
-	if h.isMaster() || rounds == 0 || h.tracker.current.scale.compare(term.getScale()) > 0 {
+	// The votes must concern the current master, not the one that it just replaced.
+	if h.isMaster() || rounds == 0 || h.election.term != term.Number || h.tracker.current.scale.compare(term.getScale()) > 0 {
 		return claim{}, false
 	}
 	c := claim{ReplacedTerm: term.Number, Master: h.name, Incarnation: h.incarnation, Local: now}

@@ -208,6 +208,15 @@ func (m *model) callLog(hub *modelHub, commit func(control.Meta), done func()) {
 	})
 }
 
+// replicate gives state to the connected hubs without waiting for their next call.
+func (m *model) replicate(state State) {
+	for _, hub := range m.hubs {
+		if m.canReachQuorum(hub) {
+			m.scheduleOn(&hub.modelNode, hub.recvDelay+m.linkDelay, func() { hub.core.setState(hub.clock.read(m.now), state) })
+		}
+	}
+}
+
 func (m *model) startHub(hub *modelHub) {
 	incarnation := fmt.Sprint(len(m.masterClocks))
 	hub.isDown, hub.clock, hub.core = false, m.drawOscillator(MaxDriftPPM/2), newHubClock(hub.name, incarnation)
@@ -221,8 +230,11 @@ func (m *model) startHub(hub *modelHub) {
 				m.sendProbe(&hub.modelNode, voter, nonce, func(packet probePacket) { hub.core.handleReply(hub.clock.read(m.now), packet) })
 			}
 		}
-		m.maintainTerm(hub)
 		m.checkReading(string(hub.name), hub.core.tracker.read(hub.clock.read(m.now)), hub.core.tracker.current.scale)
+		return probeInterval
+	})
+	m.repeatOn(&hub.modelNode, m.drawDuration(probeInterval), func() time.Duration {
+		m.maintainTerm(hub)
 		return probeInterval
 	})
 }
@@ -238,6 +250,7 @@ func (m *model) maintainTerm(hub *modelHub) {
 		if shouldClaim {
 			if state, term, err := applyClaim(m.state, proposedClaim, meta); err == nil {
 				m.state, m.terms = state, append(m.terms, term)
+				m.replicate(state)
 			}
 		}
 	}, func() { hub.core.confirmTerm(startedAt) })
