@@ -74,7 +74,7 @@ func (s *State) bindBand(bandID uint32, section int32) {
 		s.bandSections[bandID] = section
 	}
 	for _, event := range s.events {
-		if index, exists := event.bandIndexes[bandID]; exists && event.number >= s.currentEvent {
+		if index, exists := event.bandIndex.find(bandID); exists && event.number >= s.currentEvent {
 			event.bands[index].section = section
 		}
 	}

@@ -85,7 +85,7 @@ func (e *eventState) findContest(contestID uint32) *contestState {
 }
 
 // scoreShakes shares out the increase between two consecutive newest reports of a band.
-func (e *eventState) scoreShakes(bandIndex int32, previous, current Telemetry, increase uint64) {
+func (e *eventState) scoreShakes(index int32, previous, current Telemetry, increase uint64) {
 	if previous.Frame == 0 || current.Frame == 0 {
 		return // Without both times, nothing shows that the shakes were made in a window.
 	}
@@ -96,8 +96,8 @@ func (e *eventState) scoreShakes(bandIndex int32, previous, current Telemetry, i
 	getShareUntil := func(frame uint32) uint64 {
 		return increase * (min(max(uint64(frame), start), end) - start) / (end - start)
 	}
-	for index := range e.contests {
-		contest := &e.contests[index]
+	for position := range e.contests {
+		contest := &e.contests[position]
 		if uint64(contest.EndFrame) <= start || contest.EndFrame <= contest.StartFrame {
 			continue
 		}
@@ -105,8 +105,8 @@ func (e *eventState) scoreShakes(bandIndex int32, previous, current Telemetry, i
 		if share == 0 {
 			continue
 		}
-		section := extendTo(&contest.Sections, e.bands[bandIndex].section)
-		score := extendTo(&contest.Scores, bandIndex)
+		section := extendTo(&contest.Sections, e.bands[index].section)
+		score := extendTo(&contest.Scores, index)
 		// The second limit stops a faulty band that reports the same period again and again.
 		if !isValid || uint64(*score)+share > getMaxShakes(min(end, uint64(contest.EndFrame))-uint64(contest.StartFrame)) {
 			section.ExcludedShakes += share

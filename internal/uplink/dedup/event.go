@@ -81,8 +81,8 @@ type eventState struct {
 	counts   Counts
 	sections []SectionCounts // By index in the section table; may be shorter than it.
 
-	bands       []bandState
-	bandIndexes map[uint32]int32
+	bands     []bandState
+	bandIndex bandIndex
 	// earlierBoots holds, for each band that has rebooted, its retained boots other than the newest, oldest first.
 	earlierBoots map[uint32][]bootState
 	leaderboard  leaderboard
@@ -93,12 +93,12 @@ type eventState struct {
 }
 
 func newEventState(number uint32) *eventState {
-	return &eventState{number: number, bandIndexes: map[uint32]int32{}, earlierBoots: map[uint32][]bootState{}}
+	return &eventState{number: number, earlierBoots: map[uint32][]bootState{}}
 }
 
 // applyReport counts report unless it has been counted. bandSections gives the section of a band that is new.
 func (e *eventState) applyReport(report *radio.RawReport, bandSections map[uint32]int32) Verdict {
-	index, exists := e.bandIndexes[report.BandID()]
+	index, exists := e.bandIndex.find(report.BandID())
 	if !exists {
 		index = e.addBand(bandState{
 			id:         report.BandID(),
@@ -144,7 +144,7 @@ func (e *eventState) applyReport(report *radio.RawReport, bandSections map[uint3
 func (e *eventState) addBand(band bandState) int32 {
 	index := int32(len(e.bands))
 	e.bands = append(e.bands, band)
-	e.bandIndexes[band.id] = index
+	e.bandIndex.add(band.id, index)
 	e.counts.BandsSeen = uint64(len(e.bands))
 	return index
 }

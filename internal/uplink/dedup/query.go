@@ -55,7 +55,7 @@ func (s *State) GetBands(eventNumber uint32, bandIDs []uint32) (rows BandRows, e
 		return nil, err
 	}
 	for _, bandID := range bandIDs {
-		if index, exists := event.bandIndexes[bandID]; exists {
+		if index, exists := event.bandIndex.find(bandID); exists {
 			rows = appendBandRow(rows, &event.bands[index])
 		}
 	}
