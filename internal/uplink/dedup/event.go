@@ -87,6 +87,8 @@ type eventState struct {
 	earlierBoots map[uint32][]bootState
 	leaderboard  leaderboard
 	contests     []contestState
+	// prefetchSink keeps the compiler from removing the loads of prefetchBands.
+	prefetchSink uint64
 
 	// archive, if set, replaces all fields but number, counts and sections.
 	archive []byte

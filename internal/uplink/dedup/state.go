@@ -134,9 +134,12 @@ func (s *State) applyReports(bodies []byte) []Verdict {
 		}
 		if event == nil {
 			verdicts[index] = VerdictClosedEvent
-		} else {
-			verdicts[index] = event.applyReport(&report, s.bandSections)
+			continue
 		}
+		if index%prefetchCount == 0 {
+			event.prefetchBands(bodies[index*radio.ReportBodySize : min(index+prefetchCount, len(verdicts))*radio.ReportBodySize])
+		}
+		verdicts[index] = event.applyReport(&report, s.bandSections)
 	}
 	return verdicts
 }
