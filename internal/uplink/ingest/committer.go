@@ -13,9 +13,9 @@ import (
 	"github.com/serinth-live/serinth/radio"
 )
 
-// gatherDelay is how long the first new report waits for others. Gateways flush at the same venue time,
-// so this covers the spread of their batches, and one commit serves them all.
-const gatherDelay = 4 * time.Millisecond
+// maxGatherDelay is how long a new report waits for the batches of other gateways. Gateways flush at the same
+// venue time, so one commit can serve them all. It is only reached while a gateway is silent or late.
+const maxGatherDelay = 15 * time.Millisecond
 
 // maxWaitingCount bounds the batches that wait on one shard, including those of closed connections.
 const maxWaitingCount = 1 << 14
@@ -37,11 +37,17 @@ type committer struct {
 	metrics  *metrics
 	shards   []shardFilter
 
-	isScheduled atomic.Bool
+	// roundSize is the number of batches in one flush of all gateways. A round is proposed
+	// when batchCount reaches it, or when gatherTimer expires.
+	roundSize, batchCount atomic.Int64
+	isGathering           atomic.Bool
+	gatherTimer           *time.Timer
 }
 
 func newCommitter(node *config.Node, replicas *replica.Set, metrics *metrics) *committer {
-	return &committer{node: node, replicas: replicas, metrics: metrics, shards: make([]shardFilter, replicas.GetShardCount())}
+	c := &committer{node: node, replicas: replicas, metrics: metrics, shards: make([]shardFilter, replicas.GetShardCount())}
+	c.gatherTimer = time.AfterFunc(maxGatherDelay, c.proposeEntries)
+	return c
 }
 
 // admit takes over admitted and answers it, now or later. It borrows the batch's copies.
@@ -50,6 +56,13 @@ func (c *committer) admit(batch Batch, admitted *request) {
 		answerWhole(admitted, batch, dedup.VerdictNotLeader)
 		return
 	}
+	c.filterBatch(batch, admitted)
+	if c.batchCount.Add(1) >= c.roundSize.Load() {
+		c.proposeEntries()
+	}
+}
+
+func (c *committer) filterBatch(batch Batch, admitted *request) {
 	shard := &c.shards[batch.Shard]
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
@@ -83,13 +96,15 @@ func (s *shardFilter) tryAnswer(waiting *request) (isAnswered bool) {
 
 // scheduleProposal requires the shard's mutex.
 func (c *committer) scheduleProposal(shard *shardFilter) {
-	if shard.filter.HasEntry() && !c.isScheduled.Load() && !c.isScheduled.Swap(true) {
-		time.AfterFunc(gatherDelay, c.proposeEntries)
+	if shard.filter.HasEntry() && !c.isGathering.Load() && !c.isGathering.Swap(true) {
+		c.gatherTimer.Reset(maxGatherDelay)
 	}
 }
 
 func (c *committer) proposeEntries() {
-	c.isScheduled.Store(false)
+	c.gatherTimer.Stop()
+	c.isGathering.Store(false)
+	c.batchCount.Store(0)
 	var proposals []consensus.Proposal
 	for index := range c.shards {
 		shard := &c.shards[index]

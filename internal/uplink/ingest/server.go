@@ -77,6 +77,7 @@ func (s *Server) Run(ctx context.Context) error {
 	for {
 		changed := s.replicas.StatusChanged()
 		s.mutex.Lock()
+		s.updateRoundSize()
 		s.announceRoutes()
 		s.mutex.Unlock()
 		select {
@@ -120,6 +121,7 @@ func (s *Server) addSession(gateway config.Name, added *session) {
 	}
 	s.sessions[gateway] = added
 	s.updateCredit()
+	s.updateRoundSize()
 	added.requestRoutes()
 }
 
@@ -129,7 +131,13 @@ func (s *Server) removeSession(gateway config.Name, removed *session) {
 	if s.sessions[gateway] == removed {
 		delete(s.sessions, gateway)
 		s.updateCredit()
+		s.updateRoundSize()
 	}
+}
+
+// updateRoundSize requires the mutex.
+func (s *Server) updateRoundSize() {
+	s.committer.roundSize.Store(int64(len(s.sessions) * len(s.getRoutes().LedShards)))
 }
 
 // updateCredit requires the mutex. Credit is a power of two, so that few connections cause an announcement to all.
