@@ -1,6 +1,7 @@
 package dedup
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/serinth-live/serinth/radio"
@@ -41,6 +42,8 @@ type Filter struct {
 	verdicts [ringSize + int(VerdictCount)]Verdict
 	// buckets holds, newest first, 16 bits of a report's MAC and its slot in each element.
 	buckets [1 << bucketBits][bucketSize]uint32
+
+	prefetchSink byte
 }
 
 // Ticket tracks the copies of one batch until all have verdicts. It can be reused.
@@ -71,8 +74,15 @@ func (f *Filter) Admit(copies []byte, ticket *Ticket) {
 	resolvedSlot := uint16(f.resolvedCount)
 	awaitedCount := 0
 	for position := range indexes {
+		if position%prefetchCount == 0 {
+			f.guessSlots(copies[position*radio.ReportSize:], indexes[position:min(position+prefetchCount, copyCount)])
+		}
 		report := (*radio.RawReport)(copies[position*radio.ReportSize:])
-		slot, isFound := f.findSlot(report)
+		slot := uint16(indexes[position])
+		isFound := isEqual(&f.ring[slot], report)
+		if !isFound || f.verdicts[slot] == VerdictRetryLater {
+			slot, isFound = f.findSlot(report)
+		}
 		verdict := f.verdicts[slot]
 		if !isFound || verdict == VerdictRetryLater {
 			slot, verdict = f.addReport(report)
@@ -93,10 +103,36 @@ func (f *Filter) getBucket(report *radio.RawReport) (bucket *[bucketSize]uint32,
 	return &f.buckets[mac>>(64-bucketBits)], uint32(mac) &^ (ringSize - 1)
 }
 
+// guessSlots sets each of slots to where its copy probably is, and loads that memory. As in prefetchBands,
+// its loops have no unpredictable branch, so their cache misses overlap.
+func (f *Filter) guessSlots(copies []byte, slots []uint32) {
+	for position := range slots {
+		bucket, tag := f.getBucket((*radio.RawReport)(copies[position*radio.ReportSize:]))
+		// Only an element with an equal tag is below ringSize after the XOR.
+		slots[position] = min(bucket[0]^tag, bucket[1]^tag, bucket[2]^tag, bucket[3]^tag)
+	}
+	var sink byte
+	for position, slot := range slots {
+		// A miss becomes slot 0, which stays cached, unlike a random slot.
+		slot &= uint32((int64(slot) - ringSize) >> 63)
+		slots[position] = slot
+		sink += f.ring[uint16(slot)][0]
+	}
+	f.prefetchSink = sink
+}
+
+// isEqual is a == b without the call that the compiler would make.
+func isEqual(a, b *radio.RawReport) bool {
+	getDifference := func(offset int) uint64 {
+		return binary.LittleEndian.Uint64(a[offset:]) ^ binary.LittleEndian.Uint64(b[offset:])
+	}
+	return getDifference(0)|getDifference(8)|getDifference(16)|getDifference(24) == 0
+}
+
 func (f *Filter) findSlot(report *radio.RawReport) (slot uint16, isFound bool) {
 	bucket, tag := f.getBucket(report)
 	for _, element := range bucket {
-		if element^tag < ringSize && f.ring[uint16(element)] == *report {
+		if element^tag < ringSize && isEqual(&f.ring[uint16(element)], report) {
 			return uint16(element), true
 		}
 	}
