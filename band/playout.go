@@ -36,6 +36,7 @@ const (
 	Unlocked                    // The band's clock is not accurate enough.
 	TooLate                     // Its play window has closed, or a later frame has played.
 	TooEarly                    // Its play time is more than MaxLead away.
+	Incomplete                  // It is another packet of the tile's group, and more are needed to decode.
 )
 
 // Play is a frame that the LED starts to show.
@@ -61,12 +62,13 @@ type player struct {
 	// pending is indexed by frame number modulo pendingCount.
 	pending   [pendingCount]pendingFrame
 	revisions revisionFloor
+	decoder   radio.Decoder
 	shownAt   radio.LocalTime
 	shown     radio.Color
 }
 
 func (p *player) discardPending() {
-	p.pending, p.wakeTime = [pendingCount]pendingFrame{}, Never
+	p.pending, p.decoder, p.wakeTime = [pendingCount]pendingFrame{}, radio.Decoder{}, Never
 }
 
 // findFirst returns the buffered frame with the lowest number, or nil.
@@ -91,7 +93,7 @@ func getPlayOffset(frame uint32, now radio.LocalTime) time.Duration {
 func (b *Band) ReceiveTile(now radio.LocalTime, tile *radio.Tile) Verdict {
 	address, slot := &b.stored.Address, &b.player.pending[tile.Frame%pendingCount]
 	switch {
-	case tile.Tile != address.Tile || tile.LayoutID != address.LayoutID:
+	case !tile.HasTile(address.Tile) || tile.LayoutID != address.LayoutID:
 		return NotAddressed
 	case tile.Epoch != b.stored.Epoch:
 		return WrongEpoch
@@ -102,19 +104,22 @@ func (b *Band) ReceiveTile(now radio.LocalTime, tile *radio.Tile) Verdict {
 	case b.mode != radio.ModeShow || b.stored.IsEvacuating:
 		return Suspended
 	}
-	color, hasColor := tile.GetColor(address.Offset)
 	offset, isLocked := b.clock.getOffset(now)
 	playOffset := getPlayOffset(tile.Frame, now)
 	lead := playOffset - offset.getMidpoint()
 	switch {
-	case !hasColor:
-		return NotAddressed
 	case !isLocked:
 		return Unlocked
 	case offset.high-playOffset > radio.MaxBandError:
 		return TooLate
 	case lead > MaxLead:
 		return TooEarly
+	}
+	color, hasColor := b.player.decoder.AddSymbol(tile, address)
+	if !hasColor && (address.Offset == radio.NoSeat || tile.Tile+uint16(tile.Symbol) == address.Tile) {
+		return NotAddressed
+	} else if !hasColor {
+		return Incomplete
 	}
 	*slot = pendingFrame{frame: tile.Frame, revision: tile.Revision, color: color, isUsed: true}
 	b.player.revisions.add(radio.RevisionBoundary{Frame: tile.Frame, Revision: tile.Revision})

@@ -10,6 +10,8 @@ type RadioModel struct {
 	RangeM       float64 `json:"range_m"`
 	Loss         float64 `json:"loss"`
 	DownlinkKbps int     `json:"downlink_kbps"`
+	// GroupSize is the number of tiles that share parity packets, 1 to 4. 0 selects the default.
+	GroupSize int `json:"group_size,omitempty"`
 }
 
 // ImportOptions says how to read the CSV files. The zero value reads metres.

@@ -88,6 +88,7 @@ func TestTileRoundTrip(t *testing.T) {
 		seatCount := rapid.IntRange(1, MaxTileSeats).Draw(t, "seatCount")
 		colors := rapid.SliceOfN(rapid.SampledFrom(choices), seatCount, seatCount).Draw(t, "colors")
 		header := rapid.Make[TileHeader]().Draw(t, "header")
+		header.ExtraTileCount, header.Symbol = header.ExtraTileCount%MaxGroupSize, header.Symbol%MaxSymbolCount
 		packet := AppendTile([]byte("prefix"), testKey, header, colors)[len("prefix"):]
 		var tile Tile
 		if err := ParseTile(packet, testKey, &tile); err != nil || tile.TileHeader != header || len(packet) > GetMaxTileSize(seatCount) {
@@ -111,7 +112,7 @@ func newColors(distinctCount int) []Color {
 }
 
 func TestFullTileSizes(t *testing.T) {
-	for distinctCount, expected := range map[int]int{1: 28, 2: 45, 16: 115, 32: 161, 33: MaxPacketSize} {
+	for distinctCount, expected := range map[int]int{1: 30, 2: 47, 16: 117, 32: 163, 33: MaxPacketSize} {
 		if size := len(AppendTile(nil, testKey, testHeader, newColors(distinctCount))); size != expected {
 			t.Errorf("tile with %d colours has %d bytes, expected %d", distinctCount, size, expected)
 		}

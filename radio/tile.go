@@ -8,9 +8,10 @@ import (
 
 // A tile packet:
 //
-//	0     1      5      9         13        15    17          18       -8
-//	| kind | epoch | frame | revision | layout ID | tile | seat count | colours | MAC |
+//	0     1      5      9         13        15    17     18    19          20       -8
+//	| kind | epoch | frame | revision | layout ID | tile | code | tag | seat count | colours | MAC |
 //
+// The code holds the extra tile count in its high two bits and the symbol in its low six.
 // The kind selects the encoding of the colours:
 //
 //	raw      one RGB565 value for each seat
@@ -18,13 +19,13 @@ import (
 //	palette  an entry count n, n RGB565 values, then ceil(log2 n) bits for each
 //	         seat, packed from the least significant bit of each byte
 const (
-	tileHeaderSize = 18
+	tileHeaderSize = 20
 	// TileOverhead is the size of a tile packet without its colours, in bytes.
 	TileOverhead = tileHeaderSize + MACSize
 	// MaxTileSeats is the number of raw colours that fit in one packet.
 	MaxTileSeats = (MaxPacketSize - TileOverhead) / 2
 	// maxPaletteSize limits the search for repeated colours. A full tile with
-	// 32 colours takes 135 bytes instead of 224; with 64 it would take 213.
+	// 32 colours takes 135 bytes instead of 222; with 64 it would take 213.
 	maxPaletteSize = 32
 )
 
@@ -34,8 +35,21 @@ type TileHeader struct {
 	Frame    uint32
 	Revision uint32
 	LayoutID uint16
-	Tile     uint16
+	// Tile and the ExtraTileCount tiles after it form a group; see [AppendSymbol]. The packet is tile
+	// Tile+Symbol if that is in the group, and otherwise parity.
+	Tile           uint16
+	ExtraTileCount uint8
+	Symbol         uint8
+	// Tag is a hash of the group's colours. Two hubs can disagree about a frame of live input,
+	// and a band must not decode from both versions.
+	Tag uint8
 }
+
+// GetGroupSize returns the number of tiles in the packet's group.
+func (h *TileHeader) GetGroupSize() uint8 { return h.ExtraTileCount + 1 }
+
+// HasTile reports whether tile is in the packet's group.
+func (h *TileHeader) HasTile(tile uint16) bool { return tile-h.Tile <= uint16(h.ExtraTileCount) }
 
 // Tile is a parsed tile packet. It borrows the packet's bytes.
 type Tile struct {
@@ -52,7 +66,8 @@ type Tile struct {
 func GetMaxTileSize(seatCount int) int { return TileOverhead + 2*seatCount }
 
 // AppendTile appends a tile packet in the shortest encoding of colors. It
-// panics unless there are 1 to MaxTileSeats colours.
+// panics unless there are 1 to MaxTileSeats colours. ExtraTileCount must be below
+// MaxGroupSize, and Symbol below MaxSymbolCount.
 func AppendTile(dst []byte, key Key, header TileHeader, colors []Color) []byte {
 	if len(colors) == 0 || len(colors) > MaxTileSeats {
 		panic(fmt.Sprintf("radio: tile has %d colours, expected 1 to %d", len(colors), MaxTileSeats))
@@ -66,7 +81,7 @@ func AppendTile(dst []byte, key Key, header TileHeader, colors []Color) []byte {
 	dst = binary.LittleEndian.AppendUint32(dst, header.Revision)
 	dst = binary.LittleEndian.AppendUint16(dst, header.LayoutID)
 	dst = binary.LittleEndian.AppendUint16(dst, header.Tile)
-	dst = append(dst, byte(len(colors)))
+	dst = append(dst, header.ExtraTileCount*MaxSymbolCount+header.Symbol, header.Tag, byte(len(colors)))
 	switch kind {
 	case KindTileSolid:
 		dst = appendRawColors(dst, colors[:1])
@@ -97,6 +112,10 @@ func PeekTileHeader(packet []byte) (TileHeader, error) {
 		Revision: binary.LittleEndian.Uint32(packet[9:]),
 		LayoutID: binary.LittleEndian.Uint16(packet[13:]),
 		Tile:     binary.LittleEndian.Uint16(packet[15:]),
+
+		ExtraTileCount: packet[17] / MaxSymbolCount,
+		Symbol:         packet[17] % MaxSymbolCount,
+		Tag:            packet[18],
 	}, nil
 }
 

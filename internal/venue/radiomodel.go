@@ -1,6 +1,10 @@
 package venue
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/serinth-live/serinth/radio"
+)
 
 // FullSignalShare is the share of the range within which a link has only its base loss.
 const FullSignalShare = 0.7
@@ -11,6 +15,10 @@ type RadioModel struct {
 	RangeM       float64 `json:"range_m"`
 	Loss         float64 `json:"loss"`
 	DownlinkKbps int     `json:"downlink_kbps"` // The sum of a gateway's transmitters.
+	// GroupSize is the largest number of tiles that share parity packets; 0 selects 3. With 1, tiles
+	// are repeated instead: bands listen a third as long and decode nothing, but miss over 100 times
+	// as many frames. Use 1 only for bands that cannot decode. See journal/repeats-or-erasure-code.md.
+	GroupSize int `json:"group_size,omitempty"`
 }
 
 // DefaultRadioModel describes the arena's gateways.
@@ -39,6 +47,8 @@ func (m RadioModel) Validate() error {
 		return fmt.Errorf("loss is %v, expected 0 to 1", m.Loss)
 	case m.DownlinkKbps < 2 || m.DownlinkKbps > maxKbps:
 		return fmt.Errorf("downlink_kbps is %d, expected 2 to %d", m.DownlinkKbps, maxKbps)
+	case m.GroupSize < 0 || m.GroupSize > radio.MaxGroupSize:
+		return fmt.Errorf("group_size is %d, expected 0 to %d", m.GroupSize, radio.MaxGroupSize)
 	}
 	return nil
 }

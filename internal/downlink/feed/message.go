@@ -27,7 +27,7 @@ const (
 	frameHeaderSize  = 16
 	packetHeaderSize = 4
 	// maxMessageSize holds 256 slots of two transmitters.
-	maxMessageSize = frameHeaderSize + 256*plan.TransmitterCount*(packetHeaderSize+radio.MaxPacketSize)
+	maxMessageSize = frameHeaderSize + 256*plan.TransmitterCount*(radio.MaxGroupSize*packetHeaderSize+radio.MaxPacketSize)
 )
 
 var errMalformed = errors.New("feed message has an invalid kind, size or field")

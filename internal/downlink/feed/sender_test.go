@@ -51,9 +51,9 @@ func (s testScene) Render(seats []int32, rgb []byte) {
 
 // newTestEncoder returns the encoder of a plan in which gateway 0 sends tiles 0, 1 and 0, and gateway 1 sends tile 1.
 func newTestEncoder(t testing.TB, planVersion uint32) *Encoder {
-	p := &plan.Plan{LayoutID: 9, TileCount: 2, Grid: plan.Grid{ControlSlotCount: 3, TileSlotCount: 25}, Schedules: []plan.Schedule{
-		{Turns: 1, Assignments: []plan.Assignment{{Slot: 3}, {Slot: 3, Transmitter: 1, Tile: 1}, {Slot: 27}}},
-		{Turns: 2, Assignments: []plan.Assignment{{Slot: 9, Tile: 1}}},
+	p := &plan.Plan{LayoutID: 9, TileCount: 2, TransmitterKbps: 2000, Grid: plan.Grid{ControlSlotCount: 3, TileSlotCount: 25}, Schedules: []plan.Schedule{
+		{Turns: 1, Assignments: []plan.Assignment{{Slot: 3, GroupSize: 1}, {Slot: 3, Transmitter: 1, FirstTile: 1, GroupSize: 1}, {Slot: 27, GroupSize: 1}}},
+		{Turns: 2, Assignments: []plan.Assignment{{Slot: 9, FirstTile: 1, GroupSize: 1}}},
 	}}
 	encoder, err := NewEncoder(p, planVersion, &venue.Tiling{LayoutID: 9, Tiles: [][]int32{{0, 1}, {2, 3, 4}}}, testKey)
 	if err != nil {
@@ -144,8 +144,11 @@ func TestPlanChangesAtItsFirstFrame(t *testing.T) {
 func TestTilesAreRenderedOnceAndAuthenticated(t *testing.T) {
 	picture := &testPicture{}
 	program := scheduledProgram{Program: &Program{Picture: picture, Encoder: newTestEncoder(t, 1)}}
-	fillBuffer(&sender{gateway: 0}, program, radio.GetPlayTime(100))
-	frames, _ := fillBuffer(&sender{gateway: 1}, program, radio.GetPlayTime(100))
+	var frames frameRecorder
+	for first, second := (&sender{gateway: 0}), (&sender{gateway: 1}); len(frames) < 16; {
+		first.writeFrames(&frameRecorder{}, program, testEpoch, radio.GetPlayTime(100))
+		second.writeFrames(&frames, program, testEpoch, radio.GetPlayTime(100))
+	}
 	if count := picture.renderCount.Load(); count != int64(2*len(frames)) {
 		t.Errorf("%d renders for %d frames of two tiles", count, len(frames))
 	}
@@ -156,7 +159,7 @@ func TestTilesAreRenderedOnceAndAuthenticated(t *testing.T) {
 			t.Fatal(err)
 		}
 		color, _ := tile.GetColor(2)
-		expectedHeader := radio.TileHeader{Epoch: testEpoch, Frame: frame.Number, Revision: 1, LayoutID: 9, Tile: 1}
+		expectedHeader := radio.TileHeader{Epoch: testEpoch, Frame: frame.Number, Revision: 1, LayoutID: 9, Tile: 1, Tag: tile.Tag}
 		if len(packets) != 1 || packets[0].Offset != 10_714*time.Microsecond || tile.TileHeader != expectedHeader || color != radio.NewColor(byte(frame.Number<<3), 4<<2, 1<<3) {
 			t.Errorf("frame %d has packets %v with header %+v and colour %#x", frame.Number, packets, tile.TileHeader, color)
 		}

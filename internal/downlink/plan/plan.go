@@ -7,20 +7,28 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/serinth-live/serinth/internal/venue"
+	"github.com/serinth-live/serinth/radio"
 )
 
-const formatVersion = 1
+const (
+	formatVersion = 1
+	// defaultGroupSize is the number of tiles that share parity packets unless the radio model says otherwise.
+	defaultGroupSize = 3
+)
 
 // Assignment is one transmission in every frame period.
 type Assignment struct {
 	_           struct{} `cbor:",toarray"`
 	Slot        uint8
 	Transmitter uint8
-	Tile        uint16
+	// FirstTile and GroupSize identify a group of tiles, and Symbol one of its packets; see [radio.TileHeader].
+	FirstTile         uint16
+	GroupSize, Symbol uint8
 }
 
 // Schedule is one gateway's part of a plan.
@@ -39,6 +47,8 @@ type Plan struct {
 	LayoutID      uint16
 	TileCount     int
 	Grid          Grid
+	// TransmitterKbps is the bit rate that the grid assumes.
+	TransmitterKbps int
 	// Schedules has one entry for each of the venue's gateways.
 	Schedules []Schedule
 }
@@ -66,27 +76,38 @@ func compute(ctx context.Context, input Input, search searchOptions) (*Plan, err
 	if err != nil {
 		return nil, err
 	}
-	tiles := surveyTiles(input)
-	cells, err := allocateAirtime(ctx, tiles, len(input.Venue.Gateways), int(grid.TileSlotCount), search)
+	groups := formGroups(input, cmp.Or(input.Model.GroupSize, defaultGroupSize))
+	cells, err := allocateAirtime(ctx, surveyGroups(input, groups), len(input.Venue.Gateways), int(grid.TileSlotCount), search)
 	if err != nil {
 		return nil, err
 	}
-	assignSlots(cells, len(tiles))
+	assignSlots(cells, len(groups))
 
-	p := &Plan{FormatVersion: formatVersion, LayoutID: input.Tiling.LayoutID, TileCount: len(tiles), Grid: grid}
-	turns, regions := assignTurns(input.Venue.Gateways, input.Model.RangeM), assignRegions(input)
-	for gateway := range cells {
-		schedule := Schedule{Turns: turns[gateway], Region: regions[gateway]}
-		for cell, tile := range cells[gateway] {
-			if tile != noTile {
-				schedule.Assignments = append(schedule.Assignments, Assignment{
-					Slot:        grid.ControlSlotCount + uint8(cell/TransmitterCount),
-					Transmitter: uint8(cell % TransmitterCount),
-					Tile:        uint16(tile),
-				})
+	p := &Plan{FormatVersion: formatVersion, LayoutID: input.Tiling.LayoutID, TileCount: len(input.Tiling.Tiles), Grid: grid}
+	p.TransmitterKbps = input.Model.DownlinkKbps / TransmitterCount
+	regions := assignRegions(input)
+	for gateway, turns := range assignTurns(input.Venue.Gateways, input.Model.RangeM) {
+		p.Schedules = append(p.Schedules, Schedule{Turns: turns, Region: regions[gateway]})
+	}
+	// Symbols are numbered in time order, so a group's own tiles come first and most bands decode nothing.
+	nextSymbols := make([]uint8, len(groups))
+	for cell := range int(grid.TileSlotCount) * TransmitterCount {
+		for gateway := range cells {
+			index := cells[gateway][cell]
+			if index == noGroup {
+				continue
+			}
+			p.Schedules[gateway].Assignments = append(p.Schedules[gateway].Assignments, Assignment{
+				Slot:        grid.ControlSlotCount + uint8(cell/TransmitterCount),
+				Transmitter: uint8(cell % TransmitterCount),
+				FirstTile:   uint16(groups[index].firstTile),
+				GroupSize:   uint8(groups[index].size),
+				Symbol:      nextSymbols[index],
+			})
+			if groups[index].size > 1 {
+				nextSymbols[index]++
 			}
 		}
-		p.Schedules = append(p.Schedules, schedule)
 	}
 	return p, nil
 }
@@ -112,6 +133,11 @@ func assignRegions(input Input) []uint16 {
 	return regions
 }
 
+// GetSlotAirtime returns the airtime that the packets of one slot may take together.
+func (p *Plan) GetSlotAirtime() time.Duration {
+	return radio.GetAirtime(radio.MaxPacketSize, p.TransmitterKbps)
+}
+
 // Encode returns the plan as CBOR. The blob store adds the checksum.
 func (p *Plan) Encode() ([]byte, error) { return cbor.Marshal(p) }
 
@@ -128,6 +154,9 @@ func Decode(data []byte) (*Plan, error) {
 	if err := cbor.Unmarshal(data, &p); err != nil {
 		return nil, fmt.Errorf("decode plan: %w", err)
 	}
+	if p.TransmitterKbps < 1 {
+		return nil, fmt.Errorf("plan has a bit rate of %d kbit/s", p.TransmitterKbps)
+	}
 	return &p, errors.Join(p.Grid.Validate(), p.validateSchedules())
 }
 
@@ -136,8 +165,10 @@ func (p *Plan) validateSchedules() error {
 		minCell := int(p.Grid.ControlSlotCount) * TransmitterCount
 		for _, a := range schedule.Assignments {
 			cell := int(a.Slot)*TransmitterCount + int(a.Transmitter)
-			if cell < minCell || int(a.Slot) >= p.Grid.GetSlotCount() || a.Transmitter >= TransmitterCount || int(a.Tile) >= p.TileCount {
-				return fmt.Errorf("gateway %d: tile %d in slot %d of transmitter %d is out of range or out of order", gateway, a.Tile, a.Slot, a.Transmitter)
+			isCellValid := cell >= minCell && int(a.Slot) < p.Grid.GetSlotCount() && a.Transmitter < TransmitterCount
+			isGroupValid := a.GroupSize >= 1 && a.GroupSize <= radio.MaxGroupSize && int(a.FirstTile)+int(a.GroupSize) <= p.TileCount
+			if !isCellValid || !isGroupValid || a.Symbol >= radio.MaxSymbolCount {
+				return fmt.Errorf("gateway %d: assignment %+v is out of range or out of order", gateway, a)
 			}
 			minCell = cell + 1
 		}

@@ -43,7 +43,7 @@ func newUnevenInput(t testing.TB) Input {
 func computePlan(t testing.TB, input Input) *Plan {
 	t.Helper()
 	search := defaultSearch
-	search.stepsPerCell = 600
+	search.stepsPerCell = 100
 	p, err := compute(t.Context(), input, search)
 	if err != nil {
 		t.Fatal(err)
@@ -54,33 +54,42 @@ func computePlan(t testing.TB, input Input) *Plan {
 	return p
 }
 
-// getMinSlotDistance returns the smallest distance between two slots of one tile.
-func getMinSlotDistance(p *Plan) int {
-	slots := make([][]int, p.TileCount)
+// getSlotDistanceShares returns, for each distance in slots, the share of the transmissions
+// that follow the previous one of their group at that distance.
+func getSlotDistanceShares(p *Plan) map[int]float64 {
+	slots, count := make([][]int, p.TileCount), 0
 	for _, schedule := range p.Schedules {
 		for _, assignment := range schedule.Assignments {
-			slots[assignment.Tile] = append(slots[assignment.Tile], int(assignment.Slot))
+			slots[assignment.FirstTile] = append(slots[assignment.FirstTile], int(assignment.Slot))
+			count++
 		}
 	}
-	minDistance := math.MaxInt
-	for _, tileSlots := range slots {
-		slices.Sort(tileSlots)
-		for i := 1; i < len(tileSlots); i++ {
-			minDistance = min(minDistance, tileSlots[i]-tileSlots[i-1])
+	shares := map[int]float64{}
+	for _, groupSlots := range slots {
+		slices.Sort(groupSlots)
+		for i := 1; i < len(groupSlots); i++ {
+			shares[groupSlots[i]-groupSlots[i-1]] += 1 / float64(count)
 		}
 	}
-	return minDistance
+	return shares
 }
 
 func TestPlanToleratesAnyGatewayOutage(t *testing.T) {
+	lossy := newInput(t, venue.Layout{Shape: venue.ShapeIrregular, DiameterM: 300, SeatCount: 62_000, GatewayCount: 40})
+	repeats := newInput(t, venue.ArenaLayout)
+	lossy.Model.Loss, repeats.Model.GroupSize = 0.12, 1
 	for _, test := range []struct {
 		name                       string
 		input                      Input
 		minShare, minShareInOutage float64
+		// A group with over 13 transmissions cannot avoid adjacent slots.
+		maxAdjacentShare float64
 	}{
-		{"bowl", newInput(t, venue.ArenaLayout), 0.9999, 0.997},
-		{"uneven", newUnevenInput(t), 0.9999, 0.98},
-		{"small", newInput(t, smallLayout), 0.999999, 0.9999},
+		{"bowl", newInput(t, venue.ArenaLayout), 0.999999, 0.99999, 0.05},
+		{"irregular at 12% loss", lossy, 0.99999, 0.9997, 0.05},
+		{"repeats", repeats, 0.9999, 0.997, 0},
+		{"uneven", newUnevenInput(t), 0.9999, 0.99, 0.2},
+		{"small", newInput(t, smallLayout), 0.99999, 0.999, 1},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
@@ -89,8 +98,8 @@ func TestPlanToleratesAnyGatewayOutage(t *testing.T) {
 			if forecast.OnTimeShare < test.minShare || forecast.WorstSectionShareInOutage < test.minShareInOutage || forecast.UnservedSeatCount > 0 {
 				t.Errorf("forecast is %+v, expected shares of at least %v and, in an outage, %v", forecast, test.minShare, test.minShareInOutage)
 			}
-			if distance := getMinSlotDistance(p); distance < 2 {
-				t.Errorf("two transmissions of one tile are %d slots apart, expected at least 2", distance)
+			if shares := getSlotDistanceShares(p); shares[0] > 0 || shares[1] > test.maxAdjacentShare {
+				t.Errorf("shares of the distances between a group's slots are %v", shares)
 			}
 		})
 	}
@@ -100,8 +109,8 @@ func TestSaturatedTilesNeverShareSlot(t *testing.T) {
 	t.Parallel()
 	input := newInput(t, smallLayout)
 	input.Model.Loss, input.Venue.Gateways = 0.7, slices.Repeat(input.Venue.Gateways, 6)
-	if distance := getMinSlotDistance(computePlan(t, input)); distance != 1 {
-		t.Errorf("two transmissions of one tile are %d slots apart, expected 1", distance)
+	if shares := getSlotDistanceShares(computePlan(t, input)); shares[0] > 0 || shares[1] < 0.8 {
+		t.Errorf("shares of the distances between a group's slots are %v, expected nearly all adjacent", shares)
 	}
 }
 
@@ -123,7 +132,7 @@ func TestPlanDoesNotRelyOnDownGateways(t *testing.T) {
 		}
 		p.Schedules[gateway].Assignments = nil
 	}
-	if forecast := p.GetForecast(input); forecast.WorstSectionShare < 0.9997 || forecast.WorstSectionShareInOutage < 0.995 {
+	if forecast := p.GetForecast(input); forecast.WorstSectionShare < 0.99999 || forecast.WorstSectionShareInOutage < 0.9999 {
 		t.Errorf("without the two gateways the forecast is %+v, expected tolerance of a third outage", forecast)
 	}
 }
@@ -133,6 +142,16 @@ func TestSeatsOutOfRangeAreUnserved(t *testing.T) {
 	input.Model.RangeM = 0.001
 	if forecast := computePlan(t, input).GetForecast(input); forecast.UnservedSeatCount != smallLayout.SeatCount {
 		t.Errorf("forecast is %+v, expected every seat unserved", forecast)
+	}
+}
+
+func TestBurstModel(t *testing.T) {
+	// Two packets at 12% loss: both are lost with probability 0.12 * 0.75, and one alone with twice 0.12 * 0.25.
+	expected := distribution{0.09, 0.06, 0.85}
+	for i, actual := range newLossModel(4)[2][12] {
+		if math.Abs(actual-expected[i]) > 1e-12 {
+			t.Errorf("probability of receiving %d is %v, expected %v", i, actual, expected[i])
+		}
 	}
 }
 
@@ -210,8 +229,8 @@ func TestEncodingRoundTrip(t *testing.T) {
 }
 
 func FuzzDecode(f *testing.F) {
-	data, _ := (&Plan{FormatVersion: formatVersion, TileCount: 2, Grid: Grid{ControlSlotCount: 3, TileSlotCount: 25},
-		Schedules: []Schedule{{Assignments: []Assignment{{Slot: 3, Tile: 1}, {Slot: 27, Transmitter: 1}}}}}).Encode()
+	data, _ := (&Plan{FormatVersion: formatVersion, TileCount: 2, TransmitterKbps: 2000, Grid: Grid{ControlSlotCount: 3, TileSlotCount: 25},
+		Schedules: []Schedule{{Assignments: []Assignment{{Slot: 3, FirstTile: 1, GroupSize: 1}, {Slot: 27, Transmitter: 1, GroupSize: 2, Symbol: 5}}}}}).Encode()
 	f.Add(data)
 	f.Add(data[:len(data)/2])
 	f.Fuzz(func(t *testing.T, data []byte) {

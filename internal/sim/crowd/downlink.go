@@ -63,8 +63,10 @@ func (p *population) routePackets(packets []*radiolink.Packet) {
 		if err := d.parse(packet, p.broadcastKey); err != nil {
 			p.counters.invalidPackets++
 		} else if d.kind.IsTile() {
-			for _, listeners := range p.listeners[d.tile.Tile] {
-				p.cells[listeners.cell].receptions = append(p.cells[listeners.cell].receptions, reception{d, listeners.bands})
+			for position := range uint16(d.tile.GetGroupSize()) {
+				for _, listeners := range p.listeners[d.tile.Tile+position] {
+					p.cells[listeners.cell].receptions = append(p.cells[listeners.cell].receptions, reception{d, listeners.bands})
+				}
 			}
 		} else {
 			for _, cellIndex := range p.medium.GetCellsInRange(packet.Gateway) {
@@ -129,10 +131,11 @@ func (p *population) deliverBeacon(c *cell, d *delivery, receivers medium.Mask) 
 	}
 }
 
-// deliverTile skips the bands that have accepted an earlier copy of the same packet, as they would ignore this one.
+// deliverTile skips the bands that have accepted the same frame and revision of the group, as they would ignore this packet.
 func (p *population) deliverTile(c *cell, d *delivery, receivers medium.Mask) {
-	if c.lastTile != d.tile.TileHeader {
-		c.lastTile, c.hasAcceptedLastTile = d.tile.TileHeader, medium.Mask{}
+	header := d.tile.TileHeader
+	if header.Symbol = 0; c.lastTile != header {
+		c.lastTile, c.hasAcceptedLastTile = header, medium.Mask{}
 	}
 	for offset := range receivers.Subtract(c.hasAcceptedLastTile).All() {
 		target := &p.devices[c.firstBand+offset]

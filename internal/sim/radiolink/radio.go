@@ -210,7 +210,7 @@ func (r *Radio) Transmit(transmissions []radio.Transmission) error {
 		header, err := radio.PeekTileHeader(t.Packet)
 		isTile := err == nil
 		for index := range r.crowds {
-			if crowd := &r.crowds[index]; !isTile || crowd.tiles.Contains(header.Tile) {
+			if crowd := &r.crowds[index]; !isTile || crowd.tiles.ContainsGroup(&header) {
 				crowd.payload = appendTransmission(crowd.payload, medium.Interval{Start: start, End: start + duration}, t.Packet)
 				crowd.itemCount++
 			}

@@ -107,6 +107,16 @@ func (s TileSet) Contains(tile uint16) bool {
 	return int(tile/8) < len(s) && s[tile/8]>>(tile%8)&1 != 0
 }
 
+// ContainsGroup reports whether any tile of a packet's group is in s.
+func (s TileSet) ContainsGroup(header *radio.TileHeader) bool {
+	for position := range uint16(header.GetGroupSize()) {
+		if s.Contains(header.Tile + position) {
+			return true
+		}
+	}
+	return false
+}
+
 // Status holds the cumulative counters of one gateway process's [Radio].
 type Status struct {
 	// MaxAirtimeShare is the airtime requested for the busiest second, as a share of the capacity.

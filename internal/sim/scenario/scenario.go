@@ -55,12 +55,13 @@ type Radio struct {
 	// UplinkChannels is a gateway's number of receive channels. 0 disables collisions.
 	UplinkChannels int        `yaml:"uplink_channels"`
 	DownlinkKbps   int        `yaml:"downlink_kbps"`
+	GroupSize      int        `yaml:"group_size"`
 	DeadZones      []DeadZone `yaml:"dead_zones,omitempty"`
 }
 
 // GetModel returns the part of r that the hub's planner is told.
 func (r Radio) GetModel() venue.RadioModel {
-	return venue.RadioModel{RangeM: r.RangeM, Loss: r.Loss, DownlinkKbps: r.DownlinkKbps}
+	return venue.RadioModel{RangeM: r.RangeM, Loss: r.Loss, DownlinkKbps: r.DownlinkKbps, GroupSize: r.GroupSize}
 }
 
 // DeadZone is a disc with additional loss in both directions.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/serinth-live/serinth/internal/downlink/show"
 	"github.com/serinth-live/serinth/internal/venue"
+	"github.com/serinth-live/serinth/radio"
 )
 
 // Limits of a scenario.
@@ -83,6 +84,7 @@ func (r *Radio) validate(f field) {
 	checkRange(f.getKey("loss"), r.Loss, 0, 1)
 	checkRange(f.getKey("range_m"), r.RangeM, 1, maxDistanceM)
 	checkCount(f.getKey("downlink_kbps"), r.DownlinkKbps, 2, 1_000_000)
+	checkCount(f.getKey("group_size"), r.GroupSize, 0, radio.MaxGroupSize)
 	checkRange(f.getKey("burst_length"), r.BurstLength, 1, 1000)
 	checkCount(f.getKey("max_gateways_per_report"), r.MaxGatewaysPerReport, 1, 64)
 	checkCount(f.getKey("uplink_channels"), r.UplinkChannels, 0, 256)

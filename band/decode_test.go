@@ -1,0 +1,24 @@
+package band
+
+import (
+	"testing"
+
+	"github.com/serinth-live/serinth/radio"
+)
+
+func TestLostTileIsDecodedFromItsGroup(t *testing.T) {
+	f := newLockedFixture(t)
+	address, header := f.GetAddress(), newTileHeader(f.getUpcomingFrame(), 1)
+	header.Tile, header.ExtraTileCount = address.Tile-1, 2
+	colors := [][]radio.Color{{0x1234}, {0xbeef}, {0x0f0f}}
+	for _, step := range []struct {
+		symbol   uint8
+		expected Verdict
+	}{{0, Incomplete}, {7, Incomplete}, {7, Incomplete}, {4, Accepted}, {1, Duplicate}} {
+		header.Symbol = step.symbol
+		f.expectVerdict(header, radio.AppendSymbol(nil, step.symbol, colors)[0], step.expected)
+	}
+	if plays := f.playPending(); len(plays) != 1 || plays[0].Color != 0xbeef {
+		t.Errorf("plays are %+v, expected one in 0xbeef", plays)
+	}
+}
