@@ -96,8 +96,8 @@ func TestClientReplacesFaultyHubs(t *testing.T) {
 	for _, hub := range cluster.Hubs {
 		env := cluster.NewEnvironment(hub.Name)
 		endpoint, stop := transporttest.StartEndpoint(t, env)
-		server := NewServer(env, endpoint, clock)
-		server.SetProgram(program)
+		server := NewServer(env, endpoint, clock, func() []config.Member { return cluster.Hubs })
+		server.SetProgram(t.Context(), program)
 		servers, stops = append(servers, server), append(stops, stop)
 	}
 	client := startClient(t, cluster, sink)
@@ -107,14 +107,14 @@ func TestClientReplacesFaultyHubs(t *testing.T) {
 	}
 
 	waitForFeeds("the region's two hubs feed the gateway", "hub/0", "hub/1")
-	servers[0].SetProgram(nil)
+	servers[0].SetProgram(t.Context(), nil)
 	waitForFeeds("the third hub replaces a silent one", "hub/1", "hub/2")
-	servers[0].SetProgram(program)
+	servers[0].SetProgram(t.Context(), program)
 	waitForFeeds("the third hub is released", "hub/0", "hub/1")
 	stops[1]()
 	waitForFeeds("the third hub replaces a stopped one", "hub/0", "hub/2")
 
-	servers[2].SetProgram(&Program{Picture: &testPicture{cueFrame: 1}, Encoder: program.Encoder})
+	servers[2].SetProgram(t.Context(), &Program{Picture: &testPicture{cueFrame: 1}, Encoder: program.Encoder})
 	waitUntil(t, "a revision arrives from one hub alone", func() bool {
 		sink.mutex.Lock()
 		defer sink.mutex.Unlock()

@@ -23,12 +23,6 @@ type messageWriter interface {
 	Write(kind byte, parts ...[]byte)
 }
 
-// scheduledProgram is a program and the first frame for which it replaces what has been sent.
-type scheduledProgram struct {
-	*Program
-	onsetFrame uint32
-}
-
 // sender decides what one subscriber is sent next. It performs no I/O and reads no clock.
 type sender struct {
 	gateway  int
@@ -65,7 +59,7 @@ func (s *sender) writeFrames(writer messageWriter, program scheduledProgram, epo
 		header := FrameHeader{Epoch: epoch, Number: frame, Revision: program.Picture.GetRevision(frame), PlanVersion: encoder.planVersion}
 		sent := &s.sent[frame%MaxBufferedFrameCount]
 		isSent := sent.Epoch == epoch && sent.Number == frame
-		if !isInVenue || *sent == header || isSent && frame < program.onsetFrame {
+		if !isInVenue || *sent == header || isSent && frame < program.onset.Frame {
 			continue
 		}
 		if result.frameCount == maxFrameCount {

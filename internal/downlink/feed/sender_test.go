@@ -114,7 +114,7 @@ func TestSenderKeepsHalfSecondAtGateway(t *testing.T) {
 func TestRevisionIsResentNearestFirstFromOnset(t *testing.T) {
 	s, encoder, now := &sender{}, newTestEncoder(t, 1), radio.GetPlayTime(100)
 	fillBuffer(s, scheduledProgram{Program: &Program{Picture: &testPicture{}, Encoder: encoder}}, now)
-	revised := scheduledProgram{&Program{Picture: &testPicture{cueFrame: 101}, Encoder: encoder}, 103}
+	revised := scheduledProgram{&Program{Picture: &testPicture{cueFrame: 101}, Encoder: encoder}, onset{Frame: 103}}
 	var first frameRecorder
 	if result := s.writeFrames(&first, revised, testEpoch, now); result.delay != catchUpInterval || !slices.Equal(first.getNumbers(), []uint32{103}) {
 		t.Errorf("first write has frames %v and result %+v", first.getNumbers(), result)

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -15,9 +16,9 @@ import (
 )
 
 const (
-	// deliveryTime is allowed for rendering a revised frame and delivering it to every subscriber.
-	// A frame that reached only some gateways before its hand-off would tear the picture.
-	deliveryTime = 8 * time.Millisecond
+	onsetMethod = "feed.onset"
+	// announceTimeout limits the calls in flight to a hub that does not answer.
+	announceTimeout = time.Second
 	// idleInterval is the longest time between two messages, and streamTimeout the silence or
 	// blocked write after which a stream is closed. A new connection recovers sooner than TCP's backoff.
 	idleInterval  = 500 * time.Millisecond
@@ -33,21 +34,28 @@ type Clock interface {
 
 // Server is a hub's end of the feeds.
 type Server struct {
-	clock   Clock
-	program *control.Value[scheduledProgram]
+	endpoint *transport.Endpoint
+	clock    Clock
+	getHubs  func() []config.Member
+	program  *control.Value[scheduledProgram]
+
+	mutex  sync.Mutex // Guards onsets and serialises the writers of program.
+	onsets onsetTracker
 
 	subscribers                  prometheus.Gauge
 	frames, bytes, expiredFrames prometheus.Counter
 }
 
 // NewServer serves feeds on endpoint. It sends no frames until [Server.SetProgram] is called.
-func NewServer(env *platform.Environment, endpoint *transport.Endpoint, clock Clock) *Server {
+func NewServer(env *platform.Environment, endpoint *transport.Endpoint, clock Clock, getHubs func() []config.Member) *Server {
 	metrics := promauto.With(env.Metrics)
 	newCounter := func(name, help string) prometheus.Counter {
 		return metrics.NewCounter(prometheus.CounterOpts{Name: "serinth_feed_" + name, Help: help})
 	}
 	s := &Server{
+		endpoint:      endpoint,
 		clock:         clock,
+		getHubs:       getHubs,
 		program:       control.NewValue(scheduledProgram{}),
 		subscribers:   metrics.NewGauge(prometheus.GaugeOpts{Name: "serinth_feed_subscribers", Help: "Gateways that this hub feeds."}),
 		frames:        newCounter("sent_frames_total", "Frame messages sent to gateways."),
@@ -55,12 +63,39 @@ func NewServer(env *platform.Environment, endpoint *transport.Endpoint, clock Cl
 		expiredFrames: newCounter("expired_frames_total", "Frames that expired before they could be sent to a subscriber."),
 	}
 	endpoint.HandleStream(serviceName, []config.Role{config.RoleGateway}, s.serveSubscriber)
+	transport.HandleCall(endpoint, onsetMethod, []config.Role{config.RoleHub}, s.handleAnnouncement)
 	return s
 }
 
-// SetProgram replaces the program; nil stops the frames. Calls must not be concurrent.
-func (s *Server) SetProgram(program *Program) {
-	s.program.Set(scheduledProgram{program, GetHandoffFrame(s.clock.Read().Time.Add(deliveryTime)) + 1})
+// SetProgram replaces the program; nil stops the frames. It does not block. The calls that tell the
+// other hubs end with ctx or after a second.
+func (s *Server) SetProgram(ctx context.Context, program *Program) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := s.clock.Read()
+	s.onsets.setProgram(program, now)
+	s.program.Set(s.onsets.current)
+	for _, hub := range s.getHubs() {
+		if hub.Name != s.endpoint.Name() && program != nil && now.IsSynchronized {
+			go s.announceOnset(ctx, hub, s.onsets.current.onset)
+		}
+	}
+}
+
+func (s *Server) announceOnset(ctx context.Context, hub config.Member, chosen onset) {
+	ctx, cancel := context.WithTimeout(ctx, announceTimeout)
+	defer cancel()
+	// A retry would come too late to help, and a hub that gets no announcement chooses for itself.
+	_, _ = transport.Call[struct{}](ctx, s.endpoint, hub, onsetMethod, chosen)
+}
+
+func (s *Server) handleAnnouncement(_ context.Context, _ config.Name, announced onset) (struct{}, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.onsets.addAnnouncement(announced) {
+		s.program.Set(s.onsets.current)
+	}
+	return struct{}{}, nil
 }
 
 func (s *Server) serveSubscriber(ctx context.Context, conn *transport.Conn) error {

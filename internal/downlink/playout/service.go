@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/serinth-live/serinth/internal/config"
 	"github.com/serinth-live/serinth/internal/control"
 	"github.com/serinth-live/serinth/internal/downlink/feed"
 	"github.com/serinth-live/serinth/internal/downlink/plan"
@@ -53,7 +54,7 @@ func NewService(env *platform.Environment, endpoint *transport.Endpoint, machine
 		env:      env,
 		machine:  machine,
 		playback: playback,
-		server:   feed.NewServer(env, endpoint, clock),
+		server:   feed.NewServer(env, endpoint, clock, func() []config.Member { return machine.Membership.Get().Hubs }),
 		loaded:   control.NewValue[*loadedPlan](nil),
 	}
 	s.setPlan = control.NewCommand(s.Plan, "set", s.applyPlan)
@@ -70,7 +71,7 @@ func (s *Service) Run(ctx context.Context) error {
 		loaded, planChanged := s.loaded.Watch()
 		timelineChanged := s.playback.Changed()
 		if loaded != nil {
-			s.server.SetProgram(&feed.Program{
+			s.server.SetProgram(ctx, &feed.Program{
 				Picture: &timelinePicture{renderer: loaded.renderer, timeline: s.playback.GetTimeline()},
 				Encoder: loaded.encoder, PreviousEncoder: loaded.previousEncoder, FirstFrame: loaded.FirstFrame,
 			})
