@@ -105,8 +105,9 @@ func (b *buffer) collect(dst []radio.Transmission, now venueclock.Reading) (_ []
 		}
 		return dst, isNewFrame
 	}
-	if now.Epoch != b.epoch {
-		b.epoch, b.nextFrame, b.awaitedFrames, b.minRevision = now.Epoch, current, nil, 0
+	// The estimate moves back by less than a frame, unless a probe has corrected a step of the local clock.
+	if now.Epoch != b.epoch || b.nextFrame > current+2 {
+		b.restart(now.Epoch, current)
 	}
 	b.awaitedFrames = slices.DeleteFunc(b.awaitedFrames, func(number uint32) bool {
 		if frame := b.getFrame(number); frame != nil {
@@ -132,6 +133,14 @@ func (b *buffer) collect(dst []radio.Transmission, now venueclock.Reading) (_ []
 		}
 	}
 	return dst, isNewFrame
+}
+
+// restart continues at frame. Later frames that were sent on a clock that ran ahead went out at the wrong time, and are sent again.
+func (b *buffer) restart(epoch, frame uint32) {
+	b.epoch, b.nextFrame, b.awaitedFrames, b.minRevision = epoch, frame, nil, 0
+	for i := range b.frames {
+		b.frames[i].isSent = b.frames[i].isSent && b.frames[i].Number <= frame
+	}
 }
 
 func (b *buffer) countUnsent(counter *uint64, frameCount uint32) {

@@ -156,6 +156,18 @@ func TestNoTilesWithoutMatchingClock(t *testing.T) {
 	}
 }
 
+func TestTransmissionResumesAfterClockStepIsCorrected(t *testing.T) {
+	for _, steppedFrame := range []uint32{105, 400} {
+		b := newStartedBuffer()
+		b.addFrame(newFrame(105, 1), readAtHandoff(100, 0))
+		b.collect(nil, readAtHandoff(steppedFrame, 0))
+		b.collect(nil, readAtHandoff(102, 0))
+		if headers := collectHeaders(b, readAtHandoff(105, 0)); len(headers) != testPacketCount {
+			t.Errorf("after a step to frame %d, frame 105 has %d packets", steppedFrame, len(headers))
+		}
+	}
+}
+
 func TestFramesWaitForFirstSynchronization(t *testing.T) {
 	b := &buffer{schedule: testSchedule}
 	b.addFrame(newFrame(101, 1), venueclock.Reading{})
