@@ -41,8 +41,9 @@ func (t outageTracker) update(statuses map[config.Name]control.NodeStatus, now t
 		state := &t[gateway]
 		status, isKnown := statuses[config.NewName(config.RoleGateway, gateway)]
 		var details transmit.Status
-		isDown := !isKnown || !status.IsUp() || json.Unmarshal(status.Details, &details) != nil || !details.IsTransmitting
-		if isDown == state.isDown || now-state.confirmedAt >= settleTime {
+		isSilent := isKnown && !status.IsUp() // That has already taken control.StatusTimeout.
+		isDown := !isKnown || isSilent || json.Unmarshal(status.Details, &details) != nil || !details.IsTransmitting
+		if isDown == state.isDown || isSilent || now-state.confirmedAt >= settleTime {
 			*state = gatewayState{isDown, now}
 		}
 		if state.isDown {

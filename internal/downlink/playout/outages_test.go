@@ -24,8 +24,8 @@ func TestOutageTrackerFollowsOnlyLastingChanges(t *testing.T) {
 		codes    string
 		expected []int
 	}{
-		{1, "TISU", nil},
-		{2, "TTSU", nil},
+		{1, "TISU", []int{2}},
+		{2, "TTSU", []int{2}},
 		{3, "TISU", []int{2, 3}},
 		{4, "TIST", []int{2, 3}},
 		{5, "TIST", nil}, // Three of four are down.
