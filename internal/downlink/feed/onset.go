@@ -7,11 +7,16 @@ import (
 	"github.com/serinth-live/serinth/internal/venueclock"
 )
 
-// deliveryTime is allowed for the other hubs to learn of a revision, render its first frame and
-// deliver it. A frame that reached only some gateways before its hand-off would tear the picture.
-const deliveryTime = 12 * time.Millisecond
+const (
+	// deliveryTime is allowed for the other hubs to learn of a revision, render its first frame and
+	// deliver it. A frame that reached only some gateways before its hand-off would tear the picture.
+	deliveryTime = 12 * time.Millisecond
+	// lateDeliveryTime applies to a revision that has missed its start frame anyway. The cause is
+	// usually a fault, during which hubs are further apart and some gateways have only one feed.
+	lateDeliveryTime = 50 * time.Millisecond
+)
 
-// onset is the first frame for which a hub replaces what it has sent, given its newest revision.
+// onset is the first frame that a hub sends, given its newest revision.
 //
 // It matters for a cue that commits too late for its start frame. Hubs apply the cue a few
 // milliseconds apart, so on their own they would sometimes choose different frames. Instead each
@@ -20,7 +25,7 @@ type onset struct {
 	Epoch, Revision, Frame uint32
 }
 
-// scheduledProgram is a program and the first frame for which it replaces what has been sent.
+// scheduledProgram is a program and its onset. For earlier frames, gateways keep what they have.
 type scheduledProgram struct {
 	*Program
 	onset onset
@@ -35,13 +40,16 @@ type onsetTracker struct {
 
 func (t *onsetTracker) setProgram(program *Program, now venueclock.Reading) {
 	previous := t.current
-	if t.current = (scheduledProgram{Program: program}); program == nil {
+	if t.current = (scheduledProgram{Program: program}); program == nil || !now.IsSynchronized {
 		return
 	}
 	frame := GetHandoffFrame(now.Time.Add(deliveryTime)) + 1
-	// Some subscribers may not yet have the previous program's first frame, which others have.
-	if previous.Program != nil && previous.onset.Frame < frame && previous.Picture.GetRevision(frame-1) == program.Picture.GetRevision(frame-1) {
-		frame--
+	switch {
+	case previous.Program == nil:
+	case previous.Picture.GetRevision(frame-1) != program.Picture.GetRevision(frame-1):
+		frame = GetHandoffFrame(now.Time.Add(lateDeliveryTime)) + 1
+	default: // The change is in time, and the previous program's first frames may still be on their way.
+		frame = max(previous.onset.Frame, frame-1)
 	}
 	t.current.onset = onset{now.Epoch, program.Picture.GetRevision(math.MaxUint32), frame}
 	t.current.onset.takeEarlier(t.announced)

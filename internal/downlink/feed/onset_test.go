@@ -15,22 +15,28 @@ func readNearDeadline(offset time.Duration) venueclock.Reading {
 	return venueclock.Reading{Epoch: testEpoch, Time: GetHandoffTime(100).Add(offset - deliveryTime), IsSynchronized: true}
 }
 
+func newRunningTracker() *onsetTracker {
+	var tracker onsetTracker
+	tracker.setProgram(&Program{Picture: &testPicture{}}, readNearDeadline(-time.Second))
+	return &tracker
+}
+
 func TestOnsetTracker(t *testing.T) {
-	cue := &Program{Picture: &testPicture{cueFrame: 90}}
+	cue := &Program{Picture: &testPicture{cueFrame: 100}}
 	for _, test := range []struct {
 		name          string
 		offset        time.Duration
 		announced     onset
 		expectedFrame uint32
 	}{
-		{"just in time", -1, onset{}, 100},
-		{"just too late", 0, onset{}, 101},
-		{"another hub was in time", time.Millisecond, onset{testEpoch, 2, 100}, 100},
-		{"another hub was later", -1, onset{testEpoch, 2, 101}, 100},
-		{"another revision", 0, onset{testEpoch, 1, 100}, 101},
-		{"another epoch", 0, onset{testEpoch - 1, 2, 100}, 101},
+		{"just in time", -1, onset{}, 99},
+		{"just too late", 0, onset{}, 102},
+		{"another hub was in time", time.Millisecond, onset{testEpoch, 2, 99}, 99},
+		{"another hub was later", 0, onset{testEpoch, 2, 103}, 102},
+		{"another revision", 0, onset{testEpoch, 1, 100}, 102},
+		{"another epoch", 0, onset{testEpoch - 1, 2, 100}, 102},
 	} {
-		var announcedFirst, appliedFirst onsetTracker
+		announcedFirst, appliedFirst := newRunningTracker(), newRunningTracker()
 		announcedFirst.addAnnouncement(test.announced)
 		announcedFirst.setProgram(cue, readNearDeadline(test.offset))
 		appliedFirst.setProgram(cue, readNearDeadline(test.offset))
@@ -42,11 +48,12 @@ func TestOnsetTracker(t *testing.T) {
 }
 
 func TestUnrelatedChangeKeepsOnset(t *testing.T) {
-	var tracker onsetTracker
-	tracker.setProgram(&Program{Picture: &testPicture{cueFrame: 90}}, readNearDeadline(-1))
-	tracker.setProgram(&Program{Picture: &testPicture{cueFrame: 90}}, readNearDeadline(time.Millisecond))
-	if frame := tracker.current.onset.Frame; frame != 100 {
-		t.Errorf("onset is frame %d, expected 100", frame)
+	tracker := newRunningTracker()
+	for _, offset := range []time.Duration{0, time.Millisecond, 70 * time.Millisecond} {
+		tracker.setProgram(&Program{Picture: &testPicture{cueFrame: 90}}, readNearDeadline(offset))
+		if frame := tracker.current.onset.Frame; frame != 102 {
+			t.Errorf("after %v the onset is frame %d, expected 102", offset, frame)
+		}
 	}
 }
 
@@ -67,6 +74,6 @@ func TestHubsAgreeOnOnset(t *testing.T) {
 	servers[1].SetProgram(t.Context(), cue)
 	waitUntil(t, "the later hub adopts the earlier onset", func() bool {
 		servers[0].SetProgram(t.Context(), cue) // An announcement may time out on a loaded machine.
-		return servers[1].program.Get().onset.Frame == 100
+		return servers[1].program.Get().onset.Frame <= 100
 	})
 }

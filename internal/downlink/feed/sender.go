@@ -53,13 +53,12 @@ func (s *sender) writeFrames(writer messageWriter, program scheduledProgram, epo
 	}
 	batchFrame := radio.GetFrameAt(now.Add(-batchPhase))/batchFrameCount*batchFrameCount + batchFrameCount
 	result := sendResult{delay: radio.GetPlayTime(batchFrame).Add(batchPhase).Sub(now)}
-	for frame := GetHandoffFrame(now) + 1; frame <= batchFrame+lookaheadFrameCount; frame++ {
+	for frame := max(GetHandoffFrame(now)+1, program.onset.Frame); frame <= batchFrame+lookaheadFrameCount; frame++ {
 		encoder := program.getEncoder(frame)
 		schedule, isInVenue := encoder.getSchedule(s.gateway)
 		header := FrameHeader{Epoch: epoch, Number: frame, Revision: program.Picture.GetRevision(frame), PlanVersion: encoder.planVersion}
 		sent := &s.sent[frame%MaxBufferedFrameCount]
-		isSent := sent.Epoch == epoch && sent.Number == frame
-		if !isInVenue || *sent == header || isSent && frame < program.onset.Frame {
+		if !isInVenue || *sent == header {
 			continue
 		}
 		if result.frameCount == maxFrameCount {

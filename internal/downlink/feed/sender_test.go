@@ -124,6 +124,13 @@ func TestRevisionIsResentNearestFirstFromOnset(t *testing.T) {
 	}
 }
 
+func TestNewSubscriberGetsNothingBeforeOnset(t *testing.T) {
+	program := scheduledProgram{&Program{Picture: &testPicture{cueFrame: 101}, Encoder: newTestEncoder(t, 1)}, onset{Frame: 104}}
+	if frames, _ := fillBuffer(&sender{}, program, radio.GetPlayTime(100)); !slices.Equal(frames.getNumbers(), getRange(104, 117)) {
+		t.Errorf("sent frames %v", frames.getNumbers())
+	}
+}
+
 func TestBlockedSubscriberResumesAtCurrentFrame(t *testing.T) {
 	s, program := &sender{}, scheduledProgram{Program: &Program{Picture: &testPicture{unavailableFrame: 205}, Encoder: newTestEncoder(t, 1)}}
 	fillBuffer(s, program, radio.GetPlayTime(100))
