@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"runtime"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -123,6 +124,8 @@ func runGateway(ctx context.Context, env *platform.Environment, w *world.World) 
 	if w == nil {
 		return exitError{exitCodeBadInput, errors.New("this build has only the simulated radio, which requires --sim")}
 	}
+	// A gateway's work comes in short bursts. A second thread would only be woken to find nothing to do.
+	runtime.GOMAXPROCS(1)
 	options := radiolink.Options{
 		GatewayIndex:   env.Config.Name.Index(),
 		Key:            radio.Key(env.Config.Secrets.BroadcastKey),
