@@ -28,7 +28,7 @@ func newSimCommand() *cobra.Command {
 
 Exit status: 0, the promises held; 1, one was violated or a node crashed; 2, bad input; 3, the run is invalid.`,
 	}
-	cmd.AddCommand(newSimRunCommand(), newSimChaosCommand(), newSimNodeCommand(), newSimMergeCommand())
+	cmd.AddCommand(newSimRunCommand(), newSimChaosCommand(), newSimMatrixCommand(), newSimTableCommand(), newSimNodeCommand(), newSimMergeCommand())
 	return cmd
 }
 

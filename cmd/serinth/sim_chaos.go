@@ -61,7 +61,7 @@ The drawn scenario is saved as ` + chaosFileName + ` in DIR, or in a new tempora
 }
 
 func drawChaos(paths []string, seed uint64) (text []byte, err error) {
-	base := chaos.NewBaseScenario()
+	base := scenario.NewPeakArena()
 	if len(paths) > 0 {
 		if base, _, err = scenario.Load(paths[0]); err != nil {
 			return nil, err

@@ -29,15 +29,6 @@ const (
 	lastCueMargin = 2 * time.Second
 )
 
-// NewBaseScenario returns the arena at four times its report rate.
-func NewBaseScenario() *scenario.Scenario {
-	s := scenario.NewDefault()
-	s.Name = "arena"
-	s.Bands.ReportInterval /= 4
-	s.Bands.HotReportInterval /= 4
-	return s
-}
-
 // DrawScenario returns base with the given seed, and with random cues and events in place of its own.
 func DrawScenario(base *scenario.Scenario, seed uint64) (*scenario.Scenario, error) {
 	if base.Duration < MinDuration {

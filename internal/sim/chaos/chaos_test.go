@@ -10,7 +10,7 @@ import (
 )
 
 func TestDrawsAreValidRepeatableAndSurvivable(t *testing.T) {
-	base := NewBaseScenario()
+	base := scenario.NewPeakArena()
 	base.Venue.BandCount = 100
 	actions, overlapCount := map[scenario.Action]bool{}, 0
 	for seed := range uint64(50) {

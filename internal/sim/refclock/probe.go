@@ -73,7 +73,7 @@ func Follow(ctx context.Context, address string, w *world.World, isSet chan<- st
 			w.Update(func(state *world.State) {
 				state.Reference = client.estimator.getNextReference(state.Reference, now)
 				if state.GetPhase(state.Reference.GetTime(now)+int64(updateInterval)) == world.PhaseShow {
-					state.MaxClockError = max(state.MaxClockError, state.Reference.Error)
+					state.MaxClockError = max(state.MaxClockError, state.Reference.Error+state.HubClockError)
 				}
 			})
 		}

@@ -180,8 +180,6 @@ func TestResolveTargets(t *testing.T) {
 
 func TestCommittedScenariosLoad(t *testing.T) {
 	paths, err := filepath.Glob("../../../scenarios/*.yaml")
-	nestedPaths, _ := filepath.Glob("../../../scenarios/*/*.yaml")
-	paths = append(paths, nestedPaths...)
 	if err != nil || len(paths) == 0 {
 		t.Fatalf("got %d scenarios, %v", len(paths), err)
 	}

@@ -115,6 +115,15 @@ func NewDefault() *Scenario {
 	}
 }
 
+// NewPeakArena returns the arena at four times its report rate, without cues or events.
+func NewPeakArena() *Scenario {
+	s := NewDefault()
+	s.Name = "arena"
+	s.Bands.ReportInterval /= 4
+	s.Bands.HotReportInterval /= 4
+	return s
+}
+
 // BuildVenue generates or reads the venue. Every call returns an equal one.
 func (s *Scenario) BuildVenue() (*venue.Venue, error) {
 	if s.Venue.SeatsFile != "" {

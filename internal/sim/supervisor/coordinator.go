@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -50,26 +51,27 @@ func (m *Machine) updateSchedule(change func(*world.Schedule, map[int]world.Lead
 }
 
 // scheduleShow loads the venue, waits for the cluster and the bands, and announces the show.
-func (m *Machine) scheduleShow(ctx context.Context) error {
+func (m *Machine) scheduleShow(ctx context.Context, encodedVenue []byte) error {
 	s := m.options.Scenario
-	err := m.waitForProblems(ctx, "machines", func() []string {
-		return m.listMachines(func(_ world.Status, isConnected bool) bool { return !isConnected })
-	})
-	if err != nil {
+	if err := m.waitForMachines(ctx, "machines to start", func(_ world.Status, isConnected bool) bool { return isConnected }); err != nil {
 		return err
 	}
-	request := client.VenueRequest{Encoded: m.options.Venue.Encode(), Radio: client.RadioModel(s.Radio.GetModel())}
+	request := client.VenueRequest{Encoded: encodedVenue, Radio: client.RadioModel(s.Radio.GetModel())}
 	if _, err := m.API.PutVenue(ctx, request); err != nil {
 		return explainError(ctx, "load the venue", err)
 	}
 	if err := m.API.SetReportInterval(ctx, s.Bands.ReportInterval); err != nil {
 		return explainError(ctx, "set the report interval", err)
 	}
-	if err := m.waitForProblems(ctx, "the cluster and the bands", func() []string { return m.listSetupProblems(ctx) }); err != nil {
+	if err := m.waitForProblems(ctx, "the cluster", func() []string { return m.listClusterProblems(ctx) }); err != nil {
+		return err
+	}
+	if err := m.waitForMachines(ctx, "bands to synchronise", func(status world.Status, _ bool) bool { return status.IsReady }); err != nil {
 		return err
 	}
 	m.updateSchedule(func(schedule *world.Schedule, _ map[int]world.Leader) {
 		schedule.ShowStart = m.World.Now() + m.getPhaseLead()
+		schedule.HubClockError = m.getHubClockError()
 		if !m.options.IsDemo {
 			schedule.ShowEnd = schedule.ShowStart + int64(s.Duration)
 		}
@@ -91,7 +93,7 @@ func explainError(ctx context.Context, operation string, err error) error {
 	return fmt.Errorf("%s: %w", operation, err)
 }
 
-func (m *Machine) listSetupProblems(ctx context.Context) []string {
+func (m *Machine) listClusterProblems(ctx context.Context) []string {
 	ctx, cancel := context.WithTimeout(ctx, progressInterval)
 	defer cancel()
 	cluster, err := m.API.GetCluster(ctx)
@@ -100,11 +102,18 @@ func (m *Machine) listSetupProblems(ctx context.Context) []string {
 	} else if !cluster.IsReady {
 		return append(cluster.Problems, "the cluster is not ready")
 	}
-	problems := m.listMachines(func(status world.Status, _ bool) bool { return !status.IsReady })
-	for index := range problems {
-		problems[index] += " has bands that are not synchronised"
-	}
-	return problems
+	return nil
+}
+
+// waitForMachines waits until the status of each machine has satisfied isDone once. Among a
+// thousand machines, there may be no instant at which all do.
+func (m *Machine) waitForMachines(ctx context.Context, subject string, isDone func(status world.Status, isConnected bool) bool) error {
+	pending := m.listMachines(func(world.Status, bool) bool { return true })
+	return m.waitForProblems(ctx, subject, func() []string {
+		done := m.listMachines(isDone)
+		pending = slices.DeleteFunc(pending, func(name string) bool { return slices.Contains(done, name) })
+		return pending
+	})
 }
 
 // waitForProblems polls until listProblems returns none, and logs them while it waits.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -153,16 +154,22 @@ func (m *Machine) setUp(ctx context.Context) error {
 	if err := m.writeFiles(m.World.GetState().ShowStart != world.Never); err != nil {
 		return err
 	}
+	var encodedVenue []byte
+	if m.isCoordinator() {
+		encodedVenue = m.options.Venue.Encode()
+	}
+	// A million seats take memory that the nodes need.
+	m.options.Venue = nil
+	debug.FreeOSMemory()
 	m.options.Logger.Info("starting nodes", "count", len(m.nodes), "directory", m.options.Directory)
 	for _, n := range m.nodes {
 		m.startTask(n.run)
 	}
 	if m.isCoordinator() {
-		if err := m.scheduleShow(ctx); err != nil {
+		if err := m.scheduleShow(ctx, encodedVenue); err != nil {
 			return err
 		}
 	}
-	m.options.Venue = nil // A million seats take memory that the show needs.
 	isScheduled := func() bool { return m.World.GetState().ShowStart != world.Never }
 	if err := pollUntil(ctx, func() bool { return isScheduled() && m.haveNodesStarted() }); err != nil {
 		return err
@@ -213,13 +220,14 @@ func (m *Machine) Close() error {
 // pollInterval is the period at which the supervisor examines progress.
 const pollInterval = 50 * time.Millisecond
 
-// pollUntil returns nil once isDone returns true, or the cause of ctx.
+// pollUntil returns nil once isDone returns true, or the cause of ctx. A slow isDone is called
+// less often, so that polling a large cluster does not load it.
 func pollUntil(ctx context.Context, isDone func() bool) error {
-	for !isDone() {
+	for start := time.Now(); !isDone(); start = time.Now() {
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
-		case <-time.After(pollInterval):
+		case <-time.After(min(pollInterval+2*time.Since(start), time.Second)):
 		}
 	}
 	return nil

@@ -28,6 +28,9 @@ func (m *Machine) getLocalStatus() world.Status {
 	m.mutex.Lock()
 	status := world.Status{IsReady: true, IsDrained: true, IsFinished: m.isFinished, Failure: m.failure}
 	m.mutex.Unlock()
+	if state := m.World.GetState(); state.ShowStart == world.Never {
+		status.ClockError = state.Reference.Error
+	}
 	for _, n := range m.nodes {
 		if n.Name.Role() == config.RoleCrowd {
 			crowd, _ := m.server.GetStatus(string(n.Name))
@@ -55,6 +58,15 @@ func (m *Machine) listMachines(isMatch func(status world.Status, isConnected boo
 		}
 	}
 	return names
+}
+
+func (m *Machine) getHubClockError() time.Duration {
+	var largest time.Duration
+	for _, placed := range m.plan.Nodes[:len(m.plan.Cluster.Hubs)] {
+		status, _ := m.server.GetStatus(m.getHostName(placed.HostIndex))
+		largest = max(largest, status.ClockError)
+	}
+	return largest
 }
 
 // connectMachines serves the reference clock on the coordinator. Any other machine

@@ -68,6 +68,9 @@ func (m *Machine) recordUsage(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := os.WriteFile(filepath.Join(directory, resourcesFileName), measured.history.Bytes(), 0o644); err != nil {
+		return err
+	}
 	return check.WriteUsage(directory, check.Usage{CPUSeconds: measured.cpuSeconds, MaxRSSMiB: measured.maxRSSMiB, Faults: m.World.GetState().Faults})
 }
 

@@ -29,6 +29,9 @@ const (
 // ShowStart and ShowEnd are published together, before the show starts.
 type Schedule struct {
 	ShowStart, ShowEnd, FinishStart, Stop int64
+	// HubClockError is the largest reference clock error of a hub's machine when the show was
+	// scheduled. Venue time derives from a hub's clock, so it adds to every other machine's error.
+	HubClockError time.Duration
 }
 
 // GetStart returns the time at which phase starts.
@@ -91,12 +94,14 @@ type State struct {
 	Leaders map[int]Leader `json:",omitempty"`
 	// Reference converts this machine's monotonic clock to reference time.
 	Reference Reference
-	// MaxClockError is the largest error bound of this machine's reference clock during the show.
+	// MaxClockError is the largest error bound of this machine's reference clock during the show, plus HubClockError.
 	MaxClockError time.Duration
 }
 
 // NewState returns the state of a run in [PhaseSetup].
-func NewState() *State { return &State{Schedule: Schedule{Never, Never, Never, Never}} }
+func NewState() *State {
+	return &State{Schedule: Schedule{ShowStart: Never, ShowEnd: Never, FinishStart: Never, Stop: Never}}
+}
 
 // IsFaulty reports whether name is the target of an active node fault at the given time.
 func (s *State) IsFaulty(name config.Name, at int64) bool {
@@ -116,6 +121,8 @@ type Status struct {
 	IsDrained bool
 	// IsFinished is set when a machine has written all its results.
 	IsFinished bool
+	// ClockError is the error bound of a machine's reference clock, until the show is scheduled.
+	ClockError time.Duration
 	// Failure is the reason for which a machine cannot take part in the run.
 	Failure string `json:",omitempty"`
 }

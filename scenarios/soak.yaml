@@ -1,0 +1,91 @@
+# The arena for an hour, with a fault every 90 s and a cue during each.
+# results/host-N/resources.csv shows whether memory and disk stay flat.
+name: soak
+duration: 60m
+events:
+  - {at: 60s, action: kill, target: machine/0, disk: empty, duration: 10s}
+  - {at: 150s, action: pause, target: hub/leader, duration: 10s}
+  - {at: 240s, action: slow_link, target: gateway/2, delay: 800ms, duration: 10s}
+  - {at: 330s, action: power_loss, target: aggregator/0, duration: 10s}
+  - {at: 420s, action: partition, target: machine/1, duration: 10s}
+  - {at: 510s, action: kill, target: gateway/5, duration: 10s}
+  - {at: 520s, action: reboot_bands, target: gateway/5, count: 8000}
+  - {at: 600s, action: slow_disk, target: machine/0, delay: 500ms, duration: 10s}
+  - {at: 690s, action: kill, target: hub/leader, duration: 10s}
+  - {at: 780s, action: kill, target: machine/2, disk: empty, duration: 10s}
+  - {at: 870s, action: pause, target: hub/leader, duration: 10s}
+  - {at: 960s, action: slow_link, target: gateway/10, delay: 800ms, duration: 10s}
+  - {at: 1050s, action: power_loss, target: aggregator/2, duration: 10s}
+  - {at: 1140s, action: partition, target: machine/0, duration: 10s}
+  - {at: 1230s, action: kill, target: gateway/13, duration: 10s}
+  - {at: 1240s, action: reboot_bands, target: gateway/13, count: 8000}
+  - {at: 1320s, action: slow_disk, target: machine/2, delay: 500ms, duration: 10s}
+  - {at: 1410s, action: kill, target: hub/leader, duration: 10s}
+  - {at: 1500s, action: kill, target: machine/1, disk: empty, duration: 10s}
+  - {at: 1590s, action: pause, target: hub/leader, duration: 10s}
+  - {at: 1680s, action: slow_link, target: gateway/18, delay: 800ms, duration: 10s}
+  - {at: 1770s, action: power_loss, target: aggregator/1, duration: 10s}
+  - {at: 1860s, action: partition, target: machine/2, duration: 10s}
+  - {at: 1950s, action: kill, target: gateway/21, duration: 10s}
+  - {at: 1960s, action: reboot_bands, target: gateway/21, count: 8000}
+  - {at: 2040s, action: slow_disk, target: machine/1, delay: 500ms, duration: 10s}
+  - {at: 2130s, action: kill, target: hub/leader, duration: 10s}
+  - {at: 2220s, action: kill, target: machine/0, disk: empty, duration: 10s}
+  - {at: 2310s, action: pause, target: hub/leader, duration: 10s}
+  - {at: 2400s, action: slow_link, target: gateway/26, delay: 800ms, duration: 10s}
+  - {at: 2490s, action: power_loss, target: aggregator/0, duration: 10s}
+  - {at: 2580s, action: partition, target: machine/1, duration: 10s}
+  - {at: 2670s, action: kill, target: gateway/29, duration: 10s}
+  - {at: 2680s, action: reboot_bands, target: gateway/29, count: 8000}
+  - {at: 2760s, action: slow_disk, target: machine/0, delay: 500ms, duration: 10s}
+  - {at: 2850s, action: kill, target: hub/leader, duration: 10s}
+  - {at: 2940s, action: kill, target: machine/2, disk: empty, duration: 10s}
+  - {at: 3030s, action: pause, target: hub/leader, duration: 10s}
+  - {at: 3120s, action: slow_link, target: gateway/34, delay: 800ms, duration: 10s}
+  - {at: 3210s, action: power_loss, target: aggregator/2, duration: 10s}
+  - {at: 3300s, action: partition, target: machine/0, duration: 10s}
+  - {at: 3390s, action: kill, target: gateway/37, duration: 10s}
+  - {at: 3400s, action: reboot_bands, target: gateway/37, count: 8000}
+  - {at: 3480s, action: slow_disk, target: machine/2, delay: 500ms, duration: 10s}
+cues:
+  - {at: 0s, effect: noise}
+  - {at: 62s, effect: wave}
+  - {at: 152s, effect: noise}
+  - {at: 242s, effect: rainbow}
+  - {at: 332s, effect: noise}
+  - {at: 422s, effect: sparkle}
+  - {at: 512s, effect: noise}
+  - {at: 602s, effect: leaderboard}
+  - {at: 692s, effect: noise}
+  - {at: 782s, effect: text}
+  - {at: 872s, effect: noise}
+  - {at: 962s, effect: wave}
+  - {at: 1052s, effect: noise}
+  - {at: 1142s, effect: rainbow}
+  - {at: 1232s, effect: noise}
+  - {at: 1322s, effect: sparkle}
+  - {at: 1412s, effect: noise}
+  - {at: 1502s, effect: leaderboard}
+  - {at: 1592s, effect: noise}
+  - {at: 1682s, effect: text}
+  - {at: 1772s, effect: noise}
+  - {at: 1862s, effect: wave}
+  - {at: 1952s, effect: noise}
+  - {at: 2042s, effect: rainbow}
+  - {at: 2132s, effect: noise}
+  - {at: 2222s, effect: sparkle}
+  - {at: 2312s, effect: noise}
+  - {at: 2402s, effect: leaderboard}
+  - {at: 2492s, effect: noise}
+  - {at: 2582s, effect: text}
+  - {at: 2672s, effect: noise}
+  - {at: 2762s, effect: wave}
+  - {at: 2852s, effect: noise}
+  - {at: 2942s, effect: rainbow}
+  - {at: 3032s, effect: noise}
+  - {at: 3122s, effect: sparkle}
+  - {at: 3212s, effect: noise}
+  - {at: 3302s, effect: leaderboard}
+  - {at: 3392s, effect: noise}
+  - {at: 3482s, effect: text}
+  - {at: 3572s, effect: noise}
