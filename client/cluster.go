@@ -13,16 +13,18 @@ const readinessPollInterval = 100 * time.Millisecond
 
 // Cluster is the state of the cluster as one hub sees it. It is available without a quorum.
 type Cluster struct {
-	Hub              string   `json:"hub" doc:"The hub that answered"`
-	Leader           string   `json:"leader" doc:"The leader of the control log, or empty"`
-	IsReady          bool     `json:"ready" doc:"A venue is loaded, and every hub, aggregator and gateway is up and has no problem"`
-	Problems         []string `json:"problems" doc:"Why the cluster is not ready"`
-	Event            uint32   `json:"event"`
-	ReportIntervalMS int64    `json:"report_interval_ms"`
-	VenueVersion     uint32   `json:"venue_version" doc:"0 until a venue is loaded"`
-	Clock            Clock    `json:"clock"`
-	Nodes            []Node   `json:"nodes" doc:"Hubs, aggregators and gateways"`
-	Shards           []Shard  `json:"shards"`
+	Hub              string     `json:"hub" doc:"The hub that answered"`
+	Leader           string     `json:"leader" doc:"The leader of the control log, or empty"`
+	IsReady          bool       `json:"ready" doc:"A venue is loaded, and every hub, aggregator and gateway is up and has no problem"`
+	Problems         []string   `json:"problems" doc:"Why the cluster is not ready"`
+	Event            uint32     `json:"event"`
+	ReportIntervalMS int64      `json:"report_interval_ms"`
+	VenueVersion     uint32     `json:"venue_version" doc:"0 until a venue is loaded"`
+	Mode             Mode       `json:"mode"`
+	Evacuation       Evacuation `json:"evacuation"`
+	Clock            Clock      `json:"clock"`
+	Nodes            []Node     `json:"nodes" doc:"Hubs, aggregators and gateways"`
+	Shards           []Shard    `json:"shards"`
 }
 
 // Node is the state of one hub, aggregator or gateway.

@@ -61,6 +61,8 @@ func (s *Server) describeCluster(statuses map[config.Name]control.NodeStatus) cl
 		Leader:           string(s.machine.GetLeader()),
 		Event:            view.Event,
 		ReportIntervalMS: view.ReportInterval.Milliseconds(),
+		Mode:             modeNames[view.Mode],
+		Evacuation:       s.describeEvacuation(statuses),
 		Problems:         []string{},
 	}
 	members := slices.Concat(view.Hubs, view.Aggregators)

@@ -25,6 +25,8 @@ const (
 	ClassBulk
 	// ClassStream is for responses that last until the client leaves.
 	ClassStream
+	// ClassEmergency is for the evacuation, which must get in while commands wait for a quorum.
+	ClassEmergency
 	classCount
 )
 
@@ -34,10 +36,11 @@ var classLimits = [classCount]struct {
 	maxRequestCount int
 	timeout         time.Duration
 }{
-	ClassRead:    {1024, 3 * time.Second},
-	ClassCommand: {256, 5 * time.Second},
-	ClassBulk:    {8, 2 * time.Minute},
-	ClassStream:  {1024, 0},
+	ClassRead:      {1024, 3 * time.Second},
+	ClassCommand:   {256, 5 * time.Second},
+	ClassBulk:      {8, 2 * time.Minute},
+	ClassStream:    {1024, 0},
+	ClassEmergency: {64, 5 * time.Second},
 }
 
 // Operation describes one method and path of the API.

@@ -42,7 +42,7 @@ type Server struct {
 	refusals  *prometheus.CounterVec
 }
 
-// NewServer returns a server with the venue, metrics and OpenAPI operations.
+// NewServer returns a server with the operations that need only the control machine.
 func NewServer(env *platform.Environment, machine *control.Machine) *Server {
 	metrics := promauto.With(env.Metrics)
 	s := &Server{
@@ -69,6 +69,8 @@ func NewServer(env *platform.Environment, machine *control.Machine) *Server {
 	s.api = humago.New(s.mux, humaConfig)
 	s.addMonitoringOperations()
 	s.addVenueOperations()
+	s.addModeOperations()
+	s.addEvacuationOperations()
 	return s
 }
 
@@ -78,6 +80,9 @@ func (s *Server) SetPages(handler http.Handler) { s.pages = handler }
 // ServeHTTP implements [http.Handler].
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("X-Content-Type-Options", "nosniff")
+	if allowCrossOrigin(w, r) {
+		return
+	}
 	if _, pattern := s.mux.Handler(r); pattern == "" {
 		s.serveUnmatched(w, r)
 		return

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -44,15 +43,6 @@ func (s *Server) addVenueOperations() {
 		data, err := s.machine.Blobs.Get(ctx, state.Hash)
 		return &RawResponse{binaryType, data}, err
 	})
-
-	Register(s, Operation{Route: "PUT /v1/report-interval", ID: "putReportInterval", Summary: "Set the report interval that beacons ask of bands"},
-		func(ctx context.Context, input *struct {
-			Idempotent
-			Body client.ReportInterval
-		}) (*Response[client.ReportInterval], error) {
-			event, err := s.machine.SetReportInterval(ctx, input.IdempotencyKey, time.Duration(input.Body.IntervalMS)*time.Millisecond)
-			return NewResponse(client.ReportInterval{IntervalMS: event.ReportInterval.Milliseconds()}), err
-		})
 }
 
 type putVenueInput struct {

@@ -80,7 +80,8 @@ func (c *Command[C, R]) Submit(ctx context.Context, idempotencyKey string, comma
 	case outcome.Rejection != nil:
 		return result, outcome.Rejection
 	}
-	return result, json.Unmarshal(outcome.Result, &result)
+	err = json.Unmarshal(outcome.Result, &result)
+	return result, err
 }
 
 // entry is the content of one log entry.

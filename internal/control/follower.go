@@ -15,13 +15,18 @@ import (
 )
 
 // On a view stream the hub sends a view at first and after each change,
-// and the node sends its metrics and its status once in each StatusInterval.
+// and the node sends its status once in each StatusInterval, every few times with its metrics.
+// Both send the evacuation state at first and after each change.
 const (
 	viewService = "control.view"
 
-	kindView    = 1 // JSON of View
-	kindMetrics = 2 // Length-delimited Prometheus metric families
-	kindStatus  = 3 // JSON of Status
+	kindView       = 1 // JSON of View
+	kindMetrics    = 2 // Length-delimited Prometheus metric families
+	kindStatus     = 3 // JSON of Status
+	kindEvacuation = 4 // JSON of Evacuation
+
+	// metricsInterval is longer than StatusInterval because gathering costs more than the rest of a status.
+	metricsInterval = 5 * time.Second
 
 	// StatusInterval is how often a node sends its status.
 	StatusInterval = time.Second
@@ -42,9 +47,13 @@ type statusMessage struct{ status, metrics []byte }
 
 // Follower keeps a node's [View] current and sends the node's status to every voting hub.
 type Follower struct {
-	env      *platform.Environment
-	endpoint *transport.Endpoint
-	status   *Value[*statusMessage]
+	// Evacuation is merged with every voting hub's.
+	Evacuation *EvacuationLatch
+
+	env          *platform.Environment
+	endpoint     *transport.Endpoint
+	status       *Value[*statusMessage]
+	metricsDueAt time.Time
 
 	viewMutex sync.Mutex // Serialises the writers of view.
 	view      *Value[*View]
@@ -52,7 +61,20 @@ type Follower struct {
 
 // NewFollower returns a follower whose view is that of the node's configuration.
 func NewFollower(env *platform.Environment, endpoint *transport.Endpoint) *Follower {
-	return &Follower{env: env, endpoint: endpoint, status: NewValue[*statusMessage](nil), view: NewValue(NewInitialView(env.Config.Cluster))}
+	return &Follower{
+		Evacuation: newEvacuationLatch(),
+		env:        env,
+		endpoint:   endpoint,
+		status:     NewValue[*statusMessage](nil),
+		view:       NewValue(NewInitialView(env.Config.Cluster)),
+	}
+}
+
+// NewFollower returns the follower of this hub, which shares its evacuation state.
+func (m *Machine) NewFollower() *Follower {
+	f := NewFollower(m.env, m.endpoint)
+	f.Evacuation = m.Evacuation
+	return f
 }
 
 // GetView returns the newest view that any hub has sent.
@@ -101,8 +123,12 @@ func (f *Follower) publishStatus(status Status) error {
 	if err != nil {
 		return err
 	}
-	metrics, err := encodeMetrics(f.env.Metrics)
-	f.status.Set(&statusMessage{encodedStatus, metrics})
+	message := &statusMessage{status: encodedStatus}
+	if now := time.Now(); !now.Before(f.metricsDueAt) {
+		f.metricsDueAt = now.Add(metricsInterval - StatusInterval/2)
+		message.metrics, err = encodeMetrics(f.env.Metrics)
+	}
+	f.status.Set(message)
 	return err
 }
 
@@ -112,17 +138,22 @@ func (f *Follower) runStream(ctx context.Context, conn *transport.Conn) error {
 
 func (f *Follower) sendStatuses(ctx context.Context, conn *transport.Conn) error {
 	for {
-		message, changed := f.status.Watch()
+		evacuationChanged := writeEvacuation(conn, f.Evacuation)
+		message, statusChanged := f.status.Watch()
 		if message != nil {
-			conn.Write(kindMetrics, message.metrics)
-			if err := conn.Send(kindStatus, message.status); err != nil {
-				return err
+			if message.metrics != nil {
+				conn.Write(kindMetrics, message.metrics)
 			}
+			conn.Write(kindStatus, message.status)
+		}
+		if err := conn.Flush(); err != nil {
+			return err
 		}
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-changed:
+		case <-statusChanged:
+		case <-evacuationChanged:
 		}
 	}
 }
@@ -132,19 +163,49 @@ func (f *Follower) receiveViews(conn *transport.Conn) error {
 		kind, payload, err := conn.Receive()
 		if err != nil {
 			return err
-		} else if kind != kindView {
-			return fmt.Errorf("view stream has a message of unknown kind %d", kind)
 		}
-		view := &View{}
-		if err := json.Unmarshal(payload, view); err != nil {
-			return fmt.Errorf("decode view: %w", err)
+		switch kind {
+		case kindView:
+			err = f.mergeView(payload)
+		case kindEvacuation:
+			_, err = mergeEvacuation(payload, f.Evacuation)
+		default:
+			err = fmt.Errorf("view stream has a message of unknown kind %d", kind)
 		}
-		f.viewMutex.Lock()
-		if view.Version > f.view.Get().Version {
-			f.view.Set(view)
+		if err != nil {
+			return err
 		}
-		f.viewMutex.Unlock()
 	}
+}
+
+func (f *Follower) mergeView(payload []byte) error {
+	view := &View{}
+	if err := json.Unmarshal(payload, view); err != nil {
+		return fmt.Errorf("decode view: %w", err)
+	}
+	f.viewMutex.Lock()
+	defer f.viewMutex.Unlock()
+	if view.Version > f.view.Get().Version {
+		f.view.Set(view)
+	}
+	return nil
+}
+
+// writeEvacuation buffers the latch's state and returns the channel of its next change.
+func writeEvacuation(conn *transport.Conn, latch *EvacuationLatch) <-chan struct{} {
+	state, changed := latch.Watch()
+	payload, _ := json.Marshal(state) // Its fields always encode.
+	conn.Write(kindEvacuation, payload)
+	return changed
+}
+
+func mergeEvacuation(payload []byte, latch *EvacuationLatch) (Evacuation, error) {
+	var state Evacuation
+	if err := json.Unmarshal(payload, &state); err != nil {
+		return state, fmt.Errorf("decode evacuation state: %w", err)
+	}
+	latch.merge(state)
+	return state, nil
 }
 
 // runDuplex runs both directions of conn until either ends.

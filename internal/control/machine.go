@@ -33,6 +33,8 @@ type Machine struct {
 	Venue      *Section[VenueState]
 	// LoadedVenue follows Venue once its blob is decoded. It holds nil until then.
 	LoadedVenue Watchable[*LoadedVenue]
+	Mode        *Section[ModeState]
+	Evacuation  *EvacuationLatch
 	Blobs       *Blobs
 	Nodes       *Nodes
 
@@ -45,9 +47,11 @@ type Machine struct {
 
 	eventCommands
 	venueCommands
-	leader        *Value[config.Name]
-	loadedVenue   *Value[*LoadedVenue]
-	commandCounts *prometheus.CounterVec
+	setMode          *Command[radio.Mode, struct{}]
+	storedEvacuation *Value[Evacuation]
+	leader           *Value[config.Name]
+	loadedVenue      *Value[*LoadedVenue]
+	commandCounts    *prometheus.CounterVec
 
 	mutex            sync.Mutex // Held while an entry is applied. Guards the fields below.
 	appliedIndex     *Value[uint64]
@@ -57,9 +61,11 @@ type Machine struct {
 	lastDeferral     deferral
 }
 
-// NewMachine returns a machine with the membership, event and venue sections, and registers its services on endpoint.
+// NewMachine returns a machine with the membership, event, venue and mode sections, and registers its services on endpoint.
 func NewMachine(env *platform.Environment, endpoint *transport.Endpoint) *Machine {
 	m := &Machine{
+		Evacuation:       newEvacuationLatch(),
+		storedEvacuation: NewValue(Evacuation{}),
 		env:              env,
 		endpoint:         endpoint,
 		readClock:        func() (radio.VenueTime, uint32) { return 0, 0 },
@@ -79,6 +85,8 @@ func NewMachine(env *platform.Environment, endpoint *transport.Endpoint) *Machin
 	m.Membership = NewSection(m, "membership", NewInitialMembership(env.Config.Cluster))
 	m.registerEvent()
 	m.registerVenue()
+	m.registerMode()
+	m.loadEvacuation()
 	m.Blobs = newBlobs(m)
 	m.Nodes = newNodes(m)
 	transport.HandleCall(endpoint, proposeMethod, hubRoles, m.handleProposal)
@@ -126,6 +134,7 @@ func (m *Machine) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	workers.Go(func() { m.runVenueLoader(ctx) })
+	workers.Go(func() { m.runEvacuationWriter(ctx) })
 	workers.Go(func() { m.Blobs.runMaintenance(ctx) })
 	failure, failed := m.failure.Watch()
 	if failure == nil {

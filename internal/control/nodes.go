@@ -21,6 +21,7 @@ const (
 	// StatusTimeout is the age beyond which a node's last status means that it is down.
 	StatusTimeout  = 3 * StatusInterval
 	maxStatusSize  = 256 << 10
+	viewRetryDelay = 250 * time.Millisecond
 	statusesMethod = "control.statuses"
 )
 
@@ -30,6 +31,8 @@ type NodeStatus struct {
 	Problems  []string        `json:"problems"`
 	LedShards []int           `json:"led_shards"`
 	Details   json.RawMessage `json:"details"`
+	// Evacuation is the state that the node held.
+	Evacuation Evacuation `json:"evacuation"`
 }
 
 // NewNodeStatus returns status as a hub would hold it on receipt.
@@ -66,30 +69,33 @@ func newNodes(m *Machine) *Nodes {
 	return n
 }
 
+// sendViews sends the evacuation state from the start, and views once this hub has caught up.
 func (n *Nodes) sendViews(ctx context.Context, conn *transport.Conn) error {
 	m := n.machine
-	if !retryUntilSuccess(ctx, func(context.Context) error {
-		if !m.IsCaughtUp() {
-			return ErrTryAgain
-		}
-		return nil
-	}) {
-		return nil
-	}
 	for {
-		membershipChanged, eventChanged := m.Membership.Changed(), m.Event.Changed()
-		view, err := json.Marshal(m.GetView())
-		if err != nil {
-			return err
+		evacuationChanged := writeEvacuation(conn, m.Evacuation)
+		membershipChanged, eventChanged, modeChanged := m.Membership.Changed(), m.Event.Changed(), m.Mode.Changed()
+		var retry <-chan time.Time
+		if m.IsCaughtUp() {
+			view, err := json.Marshal(m.GetView())
+			if err != nil {
+				return err
+			}
+			conn.Write(kindView, view)
+		} else {
+			retry = time.After(viewRetryDelay)
 		}
-		if err := conn.Send(kindView, view); err != nil {
+		if err := conn.Flush(); err != nil {
 			return err
 		}
 		select {
 		case <-ctx.Done():
 			return nil
+		case <-evacuationChanged:
 		case <-membershipChanged:
 		case <-eventChanged:
+		case <-modeChanged:
+		case <-retry:
 		}
 	}
 }
@@ -97,6 +103,7 @@ func (n *Nodes) sendViews(ctx context.Context, conn *transport.Conn) error {
 func (n *Nodes) receiveStatuses(conn *transport.Conn) error {
 	conn.SetMaxMessageSize(maxStatusSize)
 	var metrics []byte
+	var evacuation Evacuation
 	for {
 		kind, payload, err := conn.Receive()
 		if err != nil {
@@ -105,8 +112,12 @@ func (n *Nodes) receiveStatuses(conn *transport.Conn) error {
 		switch kind {
 		case kindMetrics:
 			metrics = bytes.Clone(payload)
+		case kindEvacuation:
+			if evacuation, err = mergeEvacuation(payload, n.machine.Evacuation); err != nil {
+				return err
+			}
 		case kindStatus:
-			record := nodeRecord{receivedAt: n.machine.env.Clock.Now(), metrics: metrics}
+			record := nodeRecord{receivedAt: n.machine.env.Clock.Now(), status: NodeStatus{Evacuation: evacuation}, metrics: metrics}
 			if err := json.Unmarshal(payload, &record.status); err != nil {
 				return fmt.Errorf("decode status: %w", err)
 			}

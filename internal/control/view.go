@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/serinth-live/serinth/internal/config"
+	"github.com/serinth-live/serinth/radio"
 )
 
 // View is the part of the control state that gateways and aggregators follow. It is immutable.
@@ -15,6 +16,7 @@ type View struct {
 	// Event is the current event's number, or 0 in a view made from the configuration.
 	Event          uint32        `json:"event"`
 	ReportInterval time.Duration `json:"report_interval"`
+	Mode           radio.Mode    `json:"mode"`
 }
 
 // NewInitialView returns the view of a node that has not heard from a hub.
@@ -26,6 +28,12 @@ func NewInitialView(cluster config.Cluster) *View {
 func (m *Machine) GetView() *View {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	membership, event := m.Membership.Get(), m.Event.Get()
-	return &View{Version: 1 + max(membership.Index, event.Index), Membership: membership, Event: event.Number, ReportInterval: event.ReportInterval}
+	membership, event, mode := m.Membership.Get(), m.Event.Get(), m.Mode.Get()
+	return &View{
+		Version:        1 + max(membership.Index, event.Index, mode.Index),
+		Membership:     membership,
+		Event:          event.Number,
+		ReportInterval: event.ReportInterval,
+		Mode:           mode.Mode,
+	}
 }

@@ -47,7 +47,7 @@ func Run(ctx context.Context, env *platform.Environment, options Options) error 
 	if err != nil {
 		return err
 	}
-	transmitter := transmit.New(env, options.Radio, clock, func() radio.Beacon { return newBeacon(follower.GetView()) })
+	transmitter := transmit.New(env, options.Radio, clock, func() radio.Beacon { return newBeacon(follower.GetView(), follower.Evacuation.Get()) })
 	feeds := feed.NewClient(env, endpoint, getHubs, transmitter)
 	forwarder := forward.New(env, endpoint, follower, forward.Options{
 		Observer:     options.Observer,
@@ -75,9 +75,16 @@ func Run(ctx context.Context, env *platform.Environment, options Options) error 
 	return err
 }
 
-// newBeacon returns the fields of a beacon that come from the control log.
-func newBeacon(view *control.View) radio.Beacon {
-	return radio.Beacon{Event: uint16(view.Event), ControlVersion: uint32(view.Version), ReportInterval: view.ReportInterval}
+// newBeacon returns the fields of a beacon that come from the hubs.
+func newBeacon(view *control.View, evacuation control.Evacuation) radio.Beacon {
+	return radio.Beacon{
+		Event:             uint16(view.Event),
+		ControlVersion:    uint32(view.Version),
+		Mode:              view.Mode,
+		ReportInterval:    view.ReportInterval,
+		EvacuationVersion: evacuation.Version,
+		IsEvacuating:      evacuation.IsOn,
+	}
 }
 
 // getProblems returns the first cause for which the gateway does not transmit its planned tiles.

@@ -48,8 +48,9 @@ func TestRunStopsCleanlyWithContext(t *testing.T) {
 }
 
 func TestBeaconCarriesView(t *testing.T) {
-	beacon := newBeacon(&control.View{Version: 9, Event: 2, ReportInterval: time.Second})
-	if beacon.ControlVersion != 9 || beacon.Event != 2 || beacon.ReportInterval != time.Second {
+	beacon := newBeacon(&control.View{Version: 9, Event: 2, ReportInterval: time.Second, Mode: radio.ModeSleep}, control.Evacuation{Version: 4, IsOn: true})
+	if beacon.ControlVersion != 9 || beacon.Event != 2 || beacon.ReportInterval != time.Second ||
+		beacon.Mode != radio.ModeSleep || beacon.EvacuationVersion != 4 || !beacon.IsEvacuating {
 		t.Errorf("beacon is %+v", beacon)
 	}
 }

@@ -88,7 +88,7 @@ func newNode(env *platform.Environment) (*node, error) {
 	n.addWorker("control", machine.Run)
 	n.addWorker("clock", clock.Run)
 	n.addWorker("API", n.api.Serve)
-	follower := control.NewFollower(env, endpoint)
+	follower := machine.NewFollower()
 	n.addWorker("status", func(ctx context.Context) error { return follower.Run(ctx, n.GetStatus) })
 	for _, construct := range serviceConstructors {
 		if err := construct(n); err != nil {
