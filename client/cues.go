@@ -35,6 +35,7 @@ type Cue struct {
 	StartFrame uint32 `json:"start_frame"`
 	Revision   uint32 `json:"revision" doc:"The cue's index in the control log"`
 	Seed       uint32 `json:"seed" doc:"Seeds the cue's random effects"`
+	Number     string `json:"number,omitempty" doc:"The cue's number, if a show fired it"`
 }
 
 // CuePage is part of the fired cues, in firing order.

@@ -3,11 +3,9 @@ package api
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"net/http"
 
 	"github.com/serinth-live/serinth/client"
-	"github.com/serinth-live/serinth/internal/control"
 	"github.com/serinth-live/serinth/internal/downlink/show"
 )
 
@@ -30,9 +28,7 @@ func (s *Server) AddCueOperations(playback *show.Playback) {
 		Route: "POST /v1/cues", ID: "fireCue", Summary: "Fire a cue", Status: http.StatusCreated, MaxBodySize: maxCueBodySize,
 	}, func(ctx context.Context, input *fireCueInput) (*Response[client.Cue], error) {
 		cue, err := playback.FireCue(ctx, input.IdempotencyKey, input.Body)
-		if _, isInvalid := errors.AsType[*show.RequestError](err); isInvalid {
-			return nil, control.Reject(err)
-		} else if err != nil {
+		if err != nil {
 			return nil, err
 		}
 		described, err := describeCue(cue)

@@ -7,7 +7,6 @@ import (
 
 	"github.com/serinth-live/serinth/internal/downlink/render"
 	"github.com/serinth-live/serinth/internal/downlink/show"
-	"github.com/serinth-live/serinth/internal/venue"
 	"github.com/serinth-live/serinth/internal/venueclock"
 	"github.com/serinth-live/serinth/radio"
 )
@@ -22,13 +21,12 @@ type frameOutput struct {
 // frameCache renders each frame at most once, however many clients ask for it.
 type frameCache struct {
 	mutex    sync.Mutex
-	venue    *venue.Venue
 	renderer *render.Renderer
 	output   *frameOutput
 }
 
 // AddFrameOperations adds the current output.
-func (s *Server) AddFrameOperations(playback *show.Playback, clock *venueclock.Service) {
+func (s *Server) AddFrameOperations(playback *show.Playback, renderers *render.Cache, clock *venueclock.Service) {
 	cache := &frameCache{}
 	Register(s, Operation{
 		Route: "GET /v1/frame", ID: "getFrame", Summary: "Read the current frame: red, green and blue for each seat", ContentType: binaryType,
@@ -37,15 +35,15 @@ func (s *Server) AddFrameOperations(playback *show.Playback, clock *venueclock.S
 		if err != nil {
 			return nil, err
 		}
-		return cache.getCurrentFrame(loaded.Venue, playback, clock)
+		return cache.getCurrentFrame(renderers.Get(loaded.Venue), playback, clock)
 	})
 }
 
-func (c *frameCache) getCurrentFrame(v *venue.Venue, playback *show.Playback, clock *venueclock.Service) (*frameOutput, error) {
+func (c *frameCache) getCurrentFrame(renderer *render.Renderer, playback *show.Playback, clock *venueclock.Service) (*frameOutput, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.venue != v {
-		c.venue, c.renderer, c.output = v, render.New(v), nil
+	if c.renderer != renderer {
+		c.renderer, c.output = renderer, nil
 	}
 	reading := clock.Read()
 	if !reading.IsSynchronized {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"unicode/utf8"
 )
 
@@ -98,6 +99,14 @@ func (v *Venue) GetStage() Point {
 		return *v.Stage
 	}
 	return v.GetBounds().GetCenter()
+}
+
+// FindGateway returns the gateway with the given ID, or nil.
+func (v *Venue) FindGateway(id string) *Gateway {
+	if index := slices.IndexFunc(v.Gateways, func(gateway Gateway) bool { return gateway.ID == id }); index >= 0 {
+		return &v.Gateways[index]
+	}
+	return nil
 }
 
 // GetDistance returns the straight-line distance from a seat to a gateway, in metres.

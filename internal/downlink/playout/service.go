@@ -30,12 +30,13 @@ type Service struct {
 	// Plan is the plan's section of the control log.
 	Plan *control.Section[PlanState]
 
-	env      *platform.Environment
-	machine  *control.Machine
-	playback *show.Playback
-	server   *feed.Server
-	setPlan  *control.Command[PlanSummary, struct{}]
-	loaded   *control.Value[*loadedPlan]
+	env       *platform.Environment
+	machine   *control.Machine
+	playback  *show.Playback
+	renderers *render.Cache
+	server    *feed.Server
+	setPlan   *control.Command[PlanSummary, struct{}]
+	loaded    *control.Value[*loadedPlan]
 
 	planFailure, loadFailure failure
 }
@@ -48,14 +49,15 @@ type loadedPlan struct {
 }
 
 // NewService registers the plan's section on machine and the feed service on endpoint.
-func NewService(env *platform.Environment, endpoint *transport.Endpoint, machine *control.Machine, playback *show.Playback, clock feed.Clock) *Service {
+func NewService(env *platform.Environment, endpoint *transport.Endpoint, machine *control.Machine, playback *show.Playback, renderers *render.Cache, clock feed.Clock) *Service {
 	s := &Service{
-		Plan:     control.NewSection(machine, "plan", PlanState{}),
-		env:      env,
-		machine:  machine,
-		playback: playback,
-		server:   feed.NewServer(env, endpoint, clock, func() []config.Member { return machine.Membership.Get().Hubs }),
-		loaded:   control.NewValue[*loadedPlan](nil),
+		Plan:      control.NewSection(machine, "plan", PlanState{}),
+		env:       env,
+		machine:   machine,
+		playback:  playback,
+		renderers: renderers,
+		server:    feed.NewServer(env, endpoint, clock, func() []config.Member { return machine.Membership.Get().Hubs }),
+		loaded:    control.NewValue[*loadedPlan](nil),
 	}
 	s.setPlan = control.NewCommand(s.Plan, "set", s.applyPlan)
 	return s
@@ -134,7 +136,7 @@ func (s *Service) loadPlan(ctx context.Context, state PlanState, venue *control.
 	if previous != nil && previous.VenueVersion == state.VenueVersion {
 		loaded.renderer, loaded.previousEncoder = previous.renderer, previous.encoder
 	} else {
-		loaded.renderer = render.New(venue.Venue)
+		loaded.renderer = s.renderers.Get(venue.Venue)
 	}
 	s.loaded.Set(loaded)
 	return nil

@@ -11,6 +11,7 @@ import (
 	"github.com/serinth-live/serinth/internal/config"
 	"github.com/serinth-live/serinth/internal/control/controltest"
 	"github.com/serinth-live/serinth/internal/downlink/feed"
+	"github.com/serinth-live/serinth/internal/downlink/render"
 	"github.com/serinth-live/serinth/internal/downlink/show"
 	"github.com/serinth-live/serinth/internal/transport/transporttest"
 	"github.com/serinth-live/serinth/internal/venue"
@@ -59,7 +60,7 @@ func startService(t *testing.T) (*Service, *tileSink) {
 	endpoint, _ := transporttest.StartEndpoint(t, env)
 	machine := new(controltest.Log).NewMachine(env, endpoint)
 	machine.SetClock(func() (radio.VenueTime, uint32) { return clock.Read().Time, 1 })
-	service := NewService(env, endpoint, machine, show.NewPlayback(machine), clock)
+	service := NewService(env, endpoint, machine, show.NewPlayback(machine), &render.Cache{}, clock)
 	controltest.Start(t, machine)
 
 	gatewayEnv := cluster.NewEnvironment("gateway/1")

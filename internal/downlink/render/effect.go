@@ -12,7 +12,11 @@ type moment struct {
 	frame     uint32
 	elapsed   uint32 // Frames since the cue's start.
 	seed      uint32
-	standings []string
+	standings *show.Standings // Never nil.
+	// outputFrame differs from frame while the flash limiter holds an earlier picture.
+	outputFrame uint32
+	// isProbe asks for the flash limiter's view, in which noise and live input are their mean colour and slow text is at rest.
+	isProbe bool
 }
 
 // effect returns the shader of one frame.
@@ -30,21 +34,32 @@ var effectConstructors = map[show.Effect]func(*geometry, *show.Params) effect{
 	show.EffectText:        newText,
 	show.EffectLeaderboard: newLeaderboard,
 	show.EffectBlackout:    newBlackout,
+	show.EffectWinner:      newWinner,
+	show.EffectChase:       newChase,
+	show.EffectIdentify:    newIdentify,
 }
 
 func newSolid(_ *geometry, params *show.Params) effect {
-	return newFill(parseColor(params.Color, "#ffffff"))
+	fill := newFill(parseColor(params.Color, "#ffffff"))
+	return func(moment) shader { return fill }
 }
 
-func newBlackout(*geometry, *show.Params) effect { return newFill(0) }
+func newBlackout(*geometry, *show.Params) effect {
+	return func(moment) shader { return fillBlack }
+}
 
-func newFill(c color) effect {
-	fill := func(seats []int32, rgb []byte) {
+var (
+	fillBlack = newFill(0)
+	// fillMean has the mean luminance of uniformly random colours: 255 / sqrt(3) in each channel.
+	fillMean = newFill(0x939393)
+)
+
+func newFill(c color) shader {
+	return func(seats []int32, rgb []byte) {
 		for i := range seats {
 			setColor(rgb, i, c)
 		}
 	}
-	return func(moment) shader { return fill }
 }
 
 // rate is a speed in 2^-32 cycles a frame.

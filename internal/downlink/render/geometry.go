@@ -31,6 +31,7 @@ type seatGeometry struct {
 
 // geometry is a venue reduced to what effects need.
 type geometry struct {
+	venue          *venue.Venue
 	seats          []seatGeometry
 	sectionIndexes map[string]int
 	top, unrolled  projection
@@ -67,6 +68,7 @@ func newGeometry(v *venue.Venue) *geometry {
 		stageDistance.extend(getDistance(&v.Seats[i], stage))
 	}
 	g := &geometry{
+		venue:          v,
 		seats:          make([]seatGeometry, len(v.Seats)),
 		sectionIndexes: make(map[string]int, len(v.Sections)),
 		top:            projection{axisEast, axisSouth, east.getLength(), south.getLength()},
@@ -151,4 +153,14 @@ func (g *geometry) buildMask(sections []string) []bool {
 		}
 	}
 	return mask
+}
+
+// appendSections appends the sections of seats, without consecutive repetitions.
+func (g *geometry) appendSections(sections []uint16, seats []int32) []uint16 {
+	for i, seat := range seats {
+		if section := g.seats[seat].section; i == 0 || section != sections[len(sections)-1] {
+			sections = append(sections, section)
+		}
+	}
+	return sections
 }

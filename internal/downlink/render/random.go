@@ -19,6 +19,9 @@ func mixBits(x uint64) uint64 {
 // newNoise gives each seat an independent colour in each frame. docs/effects.md fixes the formula.
 func newNoise(*geometry, *show.Params) effect {
 	return func(at moment) shader {
+		if at.isProbe {
+			return fillMean
+		}
 		key := mixBits(uint64(at.seed)<<32 | uint64(at.frame))
 		return func(seats []int32, rgb []byte) {
 			for i, seat := range seats {

@@ -50,12 +50,12 @@ func addCue(t interface{ Fatal(...any) }, timeline *show.Timeline, frame uint32,
 		t.Fatal(err)
 	}
 	stamp := getNextStamp(timeline, frame)
-	return timeline.WithCue(stamp, show.ActiveCue{ID: uint64(stamp.Revision), Seed: 7, Look: request.GetLook()}, uint32(30*request.FadeSeconds))
+	return timeline.WithCue(stamp, show.ActiveCue{ID: uint64(stamp.Revision), Seed: 7, Look: request.GetLook()}, request.FadeSeconds.GetFrameCount())
 }
 
 func newEffectTimeline(t testing.TB, effect string) *show.Timeline {
 	timeline := addCue(t, &show.Timeline{}, testStartFrame, fmt.Sprintf(`{"effect": %q}`, effect))
-	return timeline.WithStandings(getNextStamp(timeline, testStartFrame), []string{"102", "removed", "101", "103"})
+	return timeline.WithStandings(getNextStamp(timeline, testStartFrame), show.Standings{Sections: []string{"102", "removed", "101", "103"}})
 }
 
 func prepareScene(t interface{ Fatal(...any) }, r *Renderer, timeline *show.Timeline, frame uint32) *Scene {

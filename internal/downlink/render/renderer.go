@@ -1,6 +1,7 @@
 package render
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 
@@ -12,87 +13,135 @@ import (
 const BytesPerSeat = 3
 
 // maxCachedLookCount bounds the cache of compiled looks, which is cleared when full.
-const maxCachedLookCount = 256
+const maxCachedLookCount = 4 * show.MaxActiveCueCount
 
-// Renderer renders the frames of one venue.
+var noStandings show.Standings
+
+// Renderer renders the frames of one venue. Its caches never change a result.
 type Renderer struct {
 	geometry *geometry
+	zones    zones
+	sources  Sources
 
-	mutex sync.Mutex
-	looks map[*show.Look][]layer
+	looksMutex sync.Mutex
+	looks      map[*show.Look][]layer
+
+	decodedMutex sync.Mutex
+	decoded      [decodedFrameCount]decodedFrame
+	nextDecoded  int
+
+	samplesMutex sync.Mutex
+	samples      [sampleCacheSize]cachedSample
+	sampleBuffer [historyFrameCount]sample
 }
 
-// New returns a renderer for v.
-func New(v *venue.Venue) *Renderer {
-	return &Renderer{geometry: newGeometry(v), looks: map[*show.Look][]layer{}}
+// New returns a renderer for v that has neither media nor live input.
+func New(v *venue.Venue) *Renderer { return NewWithSources(v, Sources{}) }
+
+// NewWithSources returns a renderer for v.
+func NewWithSources(v *venue.Venue, sources Sources) *Renderer {
+	g := newGeometry(v)
+	return &Renderer{geometry: g, zones: newZones(g), sources: sources, looks: map[*show.Look][]layer{}}
+}
+
+// Cache gives a hub's services one renderer for the current venue. The zero value is ready for use.
+type Cache struct {
+	// Sources must be set before the first call of Get.
+	Sources Sources
+
+	mutex    sync.Mutex
+	renderer *Renderer
+}
+
+// Get returns a renderer for v.
+func (c *Cache) Get(v *venue.Venue) *Renderer {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.renderer == nil || c.renderer.geometry.venue != v {
+		c.renderer = NewWithSources(v, c.Sources)
+	}
+	return c.renderer
 }
 
 // GetSeatCount returns the number of seats in the renderer's venue.
 func (r *Renderer) GetSeatCount() int { return len(r.geometry.seats) }
 
-// Prepare resolves everything about one frame that does not depend on the seat. After an error the
-// frame cannot be rendered by this hub, which must send nothing for it.
+// Prepare resolves everything about one frame that does not depend on the seat, the flash limiter
+// included. After an error this hub cannot render the frame yet, and must send nothing for it.
 func (r *Renderer) Prepare(timeline *show.Timeline, frame uint32) (*Scene, error) {
-	entry := timeline.GetEntry(frame)
-	scene := &Scene{geometry: r.geometry, frame: frame, master: entry.Master.GetLevel(frame)}
-	if entry.IsBlackout {
-		return scene, nil
+	heldFrame := r.FindShownFrame(timeline, frame)
+	// While a picture is held its level may only fall, so a blackout is immediate and cannot flash.
+	level := show.FullLevel
+	for age := range frame - heldFrame + 1 {
+		level = min(level, timeline.GetEntry(frame-age).GetOutputLevel(frame-age))
 	}
-	for _, cue := range entry.GetVisibleCues(frame) {
+	scene, err := r.buildScene(timeline.GetEntry(heldFrame), level, moment{frame: heldFrame, outputFrame: frame})
+	if err != nil {
+		return nil, err
+	}
+	scene.isLimited = heldFrame != frame
+	return scene, nil
+}
+
+// buildScene returns the picture of entry at at.frame, scaled by level.
+func (r *Renderer) buildScene(entry *show.Entry, level show.Level, at moment) (*Scene, error) {
+	if level == 0 {
+		return &Scene{geometry: r.geometry, master: show.FullLevel}, nil
+	}
+	scene := &Scene{geometry: r.geometry, master: level}
+	at.standings = cmp.Or(entry.Standings, &noStandings)
+	for _, cue := range entry.GetVisibleCues(at.frame) {
 		layers, err := r.compileLook(cue.Look)
 		if err != nil {
 			return nil, fmt.Errorf("render cue %d: %w", cue.ID, err)
 		}
-		prepared := preparedCue{level: cue.Level.GetLevel(frame), isExclusive: cue.Look.IsExclusive}
+		prepared := preparedCue{level: cue.Level.GetLevel(at.frame), isExclusive: cue.Look.IsExclusive}
 		for i := range layers {
-			at := moment{frame: frame, elapsed: frame - cue.StartFrame, seed: cue.Seed + uint32(i), standings: entry.Standings}
-			prepared.layers = append(prepared.layers, preparedLayer{&layers[i], layers[i].effect(at), at.seed})
+			at.elapsed, at.seed = at.frame-cue.StartFrame, cue.Seed+uint32(i)
+			shade, err := layers[i].getShader(at)
+			if err != nil {
+				return nil, fmt.Errorf("render cue %d: %w", cue.ID, err)
+			}
+			prepared.layers = append(prepared.layers, preparedLayer{&layers[i], shade})
+			scene.hasMask = scene.hasMask || layers[i].mask != nil
 		}
 		scene.cues = append(scene.cues, prepared)
 	}
 	return scene, nil
 }
 
-// RenderSeats is Prepare followed by Scene.Render.
-func (r *Renderer) RenderSeats(timeline *show.Timeline, frame uint32, seats []int32, rgb []byte) error {
-	scene, err := r.Prepare(timeline, frame)
-	if err == nil {
-		scene.Render(seats, rgb)
-	}
-	return err
-}
-
 // layer is a show.Layer compiled for one venue.
 type layer struct {
-	source  *show.Layer
-	effect  effect
-	mask    []bool // For each section, whether the layer covers it; nil for the whole venue.
-	opacity show.Level
-	blend   show.Blend
+	getShader func(moment) (shader, error)
+	mask      []bool // For each section, whether the layer covers it; nil for the whole venue.
+	opacity   show.Level
+	blend     show.Blend
 	// isDirect means that the layer overwrites every seat, so its shader can write to the output.
 	isDirect bool
 }
 
 func (r *Renderer) compileLook(look *show.Look) ([]layer, error) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+	r.looksMutex.Lock()
+	defer r.looksMutex.Unlock()
 	if layers, isCached := r.looks[look]; isCached {
 		return layers, nil
 	}
 	layers := make([]layer, len(look.Layers))
 	for i := range look.Layers {
-		source := &look.Layers[i]
-		newEffect, isKnown := effectConstructors[source.Effect]
-		if !isKnown {
+		source, compiled := &look.Layers[i], &layers[i]
+		*compiled = layer{mask: r.geometry.buildMask(source.Sections), opacity: source.GetOpacity(), blend: source.Blend, isDirect: source.CoversVenue()}
+		switch newEffect := effectConstructors[source.Effect]; {
+		case source.Effect == show.EffectLive:
+			compiled.getShader = r.getLiveShader
+		case source.Effect == show.EffectMedia:
+			compiled.getShader = func(at moment) (shader, error) {
+				return r.getMediaShader(look.Media[source.Params.Media], &source.Params, at)
+			}
+		case newEffect != nil:
+			effect := newEffect(r.geometry, &source.Params)
+			compiled.getShader = func(at moment) (shader, error) { return effect(at), nil }
+		default:
 			return nil, fmt.Errorf("effect %q is unknown to this build", source.Effect)
-		}
-		layers[i] = layer{
-			source:   source,
-			effect:   newEffect(r.geometry, &source.Params),
-			mask:     r.geometry.buildMask(source.Sections),
-			opacity:  source.GetOpacity(),
-			blend:    source.Blend,
-			isDirect: source.IsOpaque() && len(source.Sections) == 0,
 		}
 	}
 	if len(r.looks) == maxCachedLookCount {

@@ -1,6 +1,7 @@
 package render
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/serinth-live/serinth/internal/downlink/show"
@@ -12,16 +13,18 @@ const chunkSeatCount = 256
 type chunkBuffers struct {
 	cue, layer [chunkSeatCount * BytesPerSeat]byte
 	seats      [chunkSeatCount]int32
+	sections   [chunkSeatCount]uint16
 }
 
 var chunkBufferPool = sync.Pool{New: func() any { return new(chunkBuffers) }}
 
 // Scene is one frame, ready to render.
 type Scene struct {
-	geometry *geometry
-	frame    uint32
-	cues     []preparedCue
-	master   show.Level
+	geometry  *geometry
+	hasMask   bool
+	isLimited bool
+	cues      []preparedCue
+	master    show.Level
 }
 
 type preparedCue struct {
@@ -33,18 +36,10 @@ type preparedCue struct {
 type preparedLayer struct {
 	*layer
 	shade shader
-	seed  uint32
 }
 
-// GetPlainLayer reports whether the output is one effect, unmodified. If so, it returns the effect's
-// layer, its seed and the frame that it is evaluated at.
-func (s *Scene) GetPlainLayer() (layer *show.Layer, seed, frame uint32, isPlain bool) {
-	if len(s.cues) != 1 || len(s.cues[0].layers) != 1 || min(s.master, s.cues[0].level) < show.FullLevel {
-		return nil, 0, 0, false
-	}
-	only := s.cues[0].layers[0]
-	return only.source, only.seed, s.frame, only.isDirect
-}
+// IsLimited reports whether the flash limiter has replaced the frame with an earlier one.
+func (s *Scene) IsLimited() bool { return s.isLimited }
 
 // Render writes the colour of seats[i] to rgb[3*i:3*i+3]. It does not allocate.
 func (s *Scene) Render(seats []int32, rgb []byte) {
@@ -75,6 +70,13 @@ func (s *Scene) RenderAll() []byte {
 
 func (s *Scene) renderChunk(buffers *chunkBuffers, seats []int32, rgb []byte) {
 	clear(rgb)
+	var sections []uint16
+	if s.hasMask {
+		sections = s.geometry.appendSections(buffers.sections[:0], seats)
+	}
+	isVisible := func(l preparedLayer) bool {
+		return l.mask == nil || slices.ContainsFunc(sections, func(section uint16) bool { return l.mask[section] })
+	}
 	for _, cue := range s.cues {
 		target := rgb
 		if cue.level < show.FullLevel {
@@ -87,7 +89,7 @@ func (s *Scene) renderChunk(buffers *chunkBuffers, seats []int32, rgb []byte) {
 		for _, layer := range cue.layers {
 			if layer.isDirect {
 				layer.shade(seats, target)
-			} else {
+			} else if isVisible(layer) {
 				layer.shade(seats, buffers.layer[:len(rgb)])
 				s.blendLayer(layer.layer, seats, buffers.layer[:len(rgb)], target)
 			}

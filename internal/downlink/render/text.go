@@ -13,6 +13,10 @@ import (
 // textSeparator follows scrolling text, before it repeats.
 const textSeparator = "   "
 
+// smoothTextRate is 4 characters a second, about one pixel of the font in each frame. Up to this rate
+// the eye follows the letters, so the flash limiter sees the text at rest.
+var smoothTextRate = parseRate(&show.Params{}, 4)
+
 // newText scrolls one line of text to the left. At speed 0 the text stands still, centred and scaled to fit.
 func newText(g *geometry, params *show.Params) effect {
 	foreground, background := parseColor(params.Color, "#ffffff"), parseColor(params.Background, "#000000")
@@ -28,8 +32,7 @@ func newText(g *geometry, params *show.Params) effect {
 		colors[alpha] = mixColors(background, foreground, show.Level(alpha+alpha>>7))
 	}
 
-	// columnCount and rowCount are the font pixels that span the venue. Pixels are square, and at
-	// least eight characters fit.
+	// columnCount font pixels span the venue. Pixels are square, and at least eight characters fit.
 	p := g.getProjection(params.Mapping)
 	columnCount := max(height*p.width/p.height, 8*int64(show.Font.Advance))
 	if speed == 0 {
@@ -37,30 +40,22 @@ func newText(g *geometry, params *show.Params) effect {
 	} else if repeatCount := (columnCount + width/3) / width; p.horizontal == axisAngle && repeatCount > 0 {
 		columnCount = repeatCount * width // The text closes around the bowl.
 	}
-	rowCount := max(height, columnCount*p.height/p.width)
-	rowOffset := (height - rowCount) << coordinateBits / 2
-	// The seam of an unrolled picture is at the south, so that its middle reads upright from above.
-	var seam uint16
-	if p.horizontal == axisAngle {
-		seam = fullTurn / 2
-	}
+	centered := newPlacement(p, width, height, columnCount, max(height, columnCount*p.height/p.width))
 
 	return func(at moment) shader {
-		columnOffset := (width - columnCount) << coordinateBits / 2
+		placed := centered
+		if at.isProbe && speed <= smoothTextRate {
+			at.elapsed = 0
+		}
 		if speed > 0 {
-			columnOffset = int64(speed.getPhase(at.elapsed) * uint64(show.Font.Advance) % uint64(width<<coordinateBits))
+			placed.columnOffset = int64(speed.getPhase(at.elapsed) * uint64(show.Font.Advance) % uint64(width<<coordinateBits))
+			placed.isRepeating = true
 		}
 		return func(seats []int32, rgb []byte) {
 			for i, seat := range seats {
-				coordinates := &g.seats[seat].coordinates
-				column := (int64(coordinates[p.horizontal]+seam)*columnCount + columnOffset) >> coordinateBits
-				row := (int64(coordinates[p.vertical])*rowCount + rowOffset) >> coordinateBits
-				if speed > 0 {
-					column = int64(uint32(column) % uint32(width))
-				}
 				var alpha byte
-				if uint64(column) < uint64(width) && uint64(row) < uint64(height) {
-					alpha = bitmap.Pix[row*width+column]
+				if pixel := placed.findPixel(&g.seats[seat]); pixel >= 0 {
+					alpha = bitmap.Pix[pixel]
 				}
 				setColor(rgb, i, colors[alpha])
 			}

@@ -2,8 +2,10 @@
 //
 // A Look is the content of a cue: a stack of effects with their parameters. A Timeline records
 // which cues are active from which frame, and is the only input of the renderer besides the frame
-// number. Both are immutable: a change returns a new Timeline that shares memory with the old one.
+// number. A Show is a cue list. All three are immutable: a change returns a new value that shares
+// memory with the old one.
 //
-// Playback keeps the timeline and the history of fired cues in the replicated control log. Its
-// commands are deterministic functions of the state, the command and the leader's stamp.
+// State is a lighting desk without I/O: the timeline, the fired cues, the show with the position in
+// it, and the media library. Its methods are deterministic functions of the state, a command and a
+// Stamp. Playback runs them through the replicated control log.
 package show

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/serinth-live/serinth/internal/control"
 	"github.com/serinth-live/serinth/internal/venue"
 )
 
@@ -12,7 +13,6 @@ import (
 const (
 	MaxLayerCount        = 8
 	MaxLayerSectionCount = 2048
-	MaxFadeSeconds       = 3600
 )
 
 // Blend names how a layer combines with the picture below it.
@@ -47,14 +47,18 @@ func (l *Layer) IsOpaque() bool {
 	return l.GetOpacity() == FullLevel && (l.Blend == "" || l.Blend == BlendOver)
 }
 
+// CoversVenue reports whether the layer hides everything below it.
+func (l *Layer) CoversVenue() bool { return len(l.Sections) == 0 && l.IsOpaque() }
+
 func (l *Layer) validate() error {
-	switch {
-	case len(l.Sections) > MaxLayerSectionCount:
+	if len(l.Sections) > MaxLayerSectionCount {
 		return fmt.Errorf("sections has %d names, expected at most %d", len(l.Sections), MaxLayerSectionCount)
-	case !slices.Contains([]Blend{"", BlendOver, BlendAdd, BlendMultiply}, l.Blend):
-		return fmt.Errorf("blend is %q, expected over, add or multiply", l.Blend)
 	}
-	return errors.Join(checkRange("opacity", l.Opacity, 0, 1), l.Params.validate(l.Effect))
+	// An empty list would cover the whole venue, which is the opposite of what it says.
+	if l.Sections != nil && len(l.Sections) == 0 {
+		return errors.New("sections is empty; omit it for the whole venue")
+	}
+	return errors.Join(checkChoice("blend", l.Blend, BlendOver, BlendAdd, BlendMultiply), checkRange("opacity", l.Opacity, 0, 1), l.Params.validate(l.Effect))
 }
 
 // Look is the content of a cue.
@@ -62,12 +66,21 @@ type Look struct {
 	Layers []Layer `json:"layers"` // Bottom to top.
 	// IsExclusive draws the layers on black. Otherwise they are drawn on the cues fired before.
 	IsExclusive bool `json:"exclusive,omitempty"`
+	// Media holds the content of each name that the layers use, as it was when the cue fired.
+	Media map[string]control.Hash `json:"media,omitempty"`
 }
 
 func (l *Look) coversVenue() bool {
-	return l.IsExclusive || slices.ContainsFunc(l.Layers, func(layer Layer) bool {
-		return len(layer.Sections) == 0 && layer.IsOpaque()
-	})
+	return l.IsExclusive || slices.ContainsFunc(l.Layers, func(layer Layer) bool { return layer.CoversVenue() })
+}
+
+func (l *Look) countWholeVenueLayers() (count int) {
+	for _, layer := range l.Layers {
+		if len(layer.Sections) == 0 {
+			count++
+		}
+	}
+	return count
 }
 
 // CueRequest is a cue as an operator writes it: one effect, a list of layers, or an effect with layers above it.
@@ -75,7 +88,7 @@ type CueRequest struct {
 	Layer       `yaml:",inline"`
 	Layers      []Layer `json:"layers,omitempty" yaml:"layers,omitempty" doc:"Further layers, bottom to top."`
 	IsExclusive bool    `json:"exclusive,omitempty" yaml:"exclusive,omitempty" doc:"Draw on black instead of on the earlier cues."`
-	FadeSeconds float64 `json:"fade,omitempty" yaml:"fade,omitempty" doc:"Crossfade time in seconds. Default: 0."`
+	FadeSeconds Seconds `json:"fade,omitempty" yaml:"fade,omitempty" doc:"Crossfade time in seconds. Default: 0."`
 }
 
 // GetLook returns the request's layers as one stack.
@@ -101,16 +114,19 @@ func (r *CueRequest) Validate() error {
 			return fmt.Errorf("layer %d: %w", i+1, err)
 		}
 	}
-	return checkRange("fade", &r.FadeSeconds, 0, MaxFadeSeconds)
+	return checkRange("fade", &r.FadeSeconds, 0, MaxSeconds)
 }
 
-// CheckSections returns an error if the request names a section that v lacks. v may be nil.
-func (r *CueRequest) CheckSections(v *venue.Venue) error {
+// CheckVenue returns an error if the request names a section or a gateway that v lacks.
+func (r *CueRequest) CheckVenue(v *venue.Venue) error {
 	for _, layer := range r.GetLook().Layers {
 		for _, section := range layer.Sections {
-			if v == nil || !slices.Contains(v.Sections, section) {
+			if !slices.Contains(v.Sections, section) {
 				return fmt.Errorf("section %q is not in the venue", section)
 			}
+		}
+		if id := layer.Params.Gateway; id != "" && v.FindGateway(id) == nil {
+			return fmt.Errorf("gateway %q is not in the venue", id)
 		}
 	}
 	return nil

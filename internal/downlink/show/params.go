@@ -1,72 +1,14 @@
 package show
 
 import (
-	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"unicode/utf8"
 
 	"golang.org/x/image/font/inconsolata"
-)
-
-// Effect names a picture generator. docs/effects.md describes each one.
-type Effect string
-
-// The effects.
-const (
-	EffectSolid       Effect = "solid"
-	EffectWave        Effect = "wave"
-	EffectRainbow     Effect = "rainbow"
-	EffectSparkle     Effect = "sparkle"
-	EffectNoise       Effect = "noise"
-	EffectText        Effect = "text"
-	EffectLeaderboard Effect = "leaderboard"
-	EffectBlackout    Effect = "blackout"
-)
-
-// effectParams lists the parameters that each effect accepts.
-var effectParams = map[Effect][]string{
-	EffectSolid:       {"color"},
-	EffectWave:        {"color", "colors", "background", "speed", "tempo", "direction", "repeat"},
-	EffectRainbow:     {"colors", "speed", "tempo", "direction", "repeat"},
-	EffectSparkle:     {"color", "colors", "background", "speed", "tempo", "density"},
-	EffectNoise:       {},
-	EffectText:        {"text", "color", "background", "speed", "mapping"},
-	EffectLeaderboard: {"color", "background"},
-	EffectBlackout:    {},
-}
-
-// Direction names where a pattern moves, seen from above.
-type Direction string
-
-// The directions. Rotation is about the centre of the venue; outward and inward refer to the stage.
-const (
-	DirectionClockwise        Direction = "clockwise"
-	DirectionCounterclockwise Direction = "counterclockwise"
-	DirectionOutward          Direction = "outward"
-	DirectionInward           Direction = "inward"
-	DirectionEast             Direction = "east"
-	DirectionWest             Direction = "west"
-	DirectionNorth            Direction = "north"
-	DirectionSouth            Direction = "south"
-)
-
-var directions = []Direction{
-	DirectionClockwise, DirectionCounterclockwise, DirectionOutward, DirectionInward,
-	DirectionEast, DirectionWest, DirectionNorth, DirectionSouth,
-}
-
-// Mapping names how a rectangular picture is laid on the seats.
-type Mapping string
-
-// The mappings. The empty value selects MappingUnrolled in a venue with an empty centre, else MappingTop.
-const (
-	MappingTop      Mapping = "top"      // Seen from above, north up.
-	MappingUnrolled Mapping = "unrolled" // Wrapped clockwise around the bowl, the last row up.
 )
 
 // Limits of parameters.
@@ -92,6 +34,11 @@ type Params struct {
 	Density    *float64  `json:"density,omitempty" yaml:"density,omitempty" doc:"Share of the seats that sparkle in each cycle."`
 	Text       string    `json:"text,omitempty" yaml:"text,omitempty"`
 	Mapping    Mapping   `json:"mapping,omitempty" yaml:"mapping,omitempty" doc:"top or unrolled."`
+	Media      string    `json:"media,omitempty" yaml:"media,omitempty" doc:"The name of uploaded media."`
+	Fit        Fit       `json:"fit,omitempty" yaml:"fit,omitempty" doc:"contain, cover or stretch."`
+	IsLooping  *bool     `json:"loop,omitempty" yaml:"loop,omitempty" doc:"Whether media repeats, or stays on its last frame."`
+	Target     Target    `json:"target,omitempty" yaml:"target,omitempty" doc:"seat or section."`
+	Gateway    string    `json:"gateway,omitempty" yaml:"gateway,omitempty" doc:"A gateway_id of the venue."`
 }
 
 // listNames returns the names of the parameters that are set, in alphabetical order.
@@ -107,7 +54,7 @@ func (p *Params) listNames() []string {
 func (p *Params) validate(effect Effect) error {
 	acceptedNames, isKnown := effectParams[effect]
 	if !isKnown {
-		return fmt.Errorf("effect is %q, expected one of %v", effect, slices.Sorted(maps.Keys(effectParams)))
+		return fmt.Errorf("effect is %q, expected one of %v", effect, ListEffects())
 	}
 	err := errors.Join(
 		checkRange("params.speed", p.Speed, 0, MaxSpeed),
@@ -128,12 +75,19 @@ func (p *Params) validate(effect Effect) error {
 		return errors.New("params.speed and params.tempo are both set, expected at most one")
 	case p.Color != "" && len(p.Colors) > 0:
 		return errors.New("params.color and params.colors are both set, expected at most one")
-	case p.Direction != "" && !slices.Contains(directions, p.Direction):
-		return fmt.Errorf("params.direction is %q, expected one of %v", p.Direction, directions)
-	case p.Mapping != "" && p.Mapping != MappingTop && p.Mapping != MappingUnrolled:
-		return fmt.Errorf("params.mapping is %q, expected top or unrolled", p.Mapping)
+	case effect == EffectMedia && p.Media == "":
+		return errors.New("effect media needs params.media")
+	case effect == EffectIdentify && p.Gateway == "":
+		return errors.New("effect identify needs params.gateway")
 	}
-	return errors.Join(p.validateColors(), validateText(p.Text))
+	return errors.Join(
+		p.validateColors(),
+		validateText(p.Text),
+		checkChoice("params.direction", p.Direction, directions...),
+		checkChoice("params.mapping", p.Mapping, MappingTop, MappingUnrolled),
+		checkChoice("params.fit", p.Fit, FitContain, FitCover, FitStretch),
+		checkChoice("params.target", p.Target, TargetSeat, TargetSection),
+	)
 }
 
 func (p *Params) validateColors() error {
@@ -165,33 +119,18 @@ func validateText(text string) error {
 	return nil
 }
 
+// checkChoice accepts the empty value.
+func checkChoice[T ~string](name string, value T, choices ...T) error {
+	if value == "" || slices.Contains(choices, value) {
+		return nil
+	}
+	return fmt.Errorf("%s is %.40q, expected one of %v", name, value, choices)
+}
+
 // checkRange accepts nil, and refuses NaN.
-func checkRange[T int | float64](name string, value *T, minimum, maximum T) error {
+func checkRange[T ~int | ~float64](name string, value *T, minimum, maximum T) error {
 	if value == nil || *value >= minimum && *value <= maximum {
 		return nil
 	}
 	return fmt.Errorf("%s is %v, expected %v to %v", name, *value, minimum, maximum)
-}
-
-// Color is a colour written as #rrggbb or #rgb.
-type Color string
-
-// Parse returns the red, green and blue bytes, and whether c is well formed.
-func (c Color) Parse() (rgb [3]byte, isValid bool) {
-	digits, hasPrefix := strings.CutPrefix(string(c), "#")
-	if len(digits) == 3 {
-		digits = string([]byte{digits[0], digits[0], digits[1], digits[1], digits[2], digits[2]})
-	}
-	if !hasPrefix || len(digits) != 6 {
-		return rgb, false
-	}
-	_, err := hex.Decode(rgb[:], []byte(digits))
-	return rgb, err == nil
-}
-
-func (c Color) validate(name string) error {
-	if _, isValid := c.Parse(); !isValid {
-		return fmt.Errorf("%s is %.20q, expected #rrggbb or #rgb", name, c)
-	}
-	return nil
 }

@@ -2,84 +2,75 @@ package show
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/serinth-live/serinth/internal/control"
+	"github.com/serinth-live/serinth/internal/venue"
 	"github.com/serinth-live/serinth/radio"
 )
 
-const (
-	// CueDelay is the least time from the leader's receipt of a command to its first frame.
-	CueDelay = 100 * time.Millisecond
-	// MaxHistoryLength is the number of fired cues that are kept. The oldest are removed first.
-	MaxHistoryLength = 100_000
-	// MaxStandingCount is the number of sections in a leaderboard snapshot.
-	MaxStandingCount = 24
-)
+// CueDelay is the least time from the leader's receipt of a command to its first frame.
+const CueDelay = 100 * time.Millisecond
 
-// Cue is the record of a fired cue.
-type Cue struct {
-	ID         uint64 `json:"id" doc:"1 for the first cue, then consecutive."`
-	StartFrame uint32 `json:"start_frame"`
-	Revision   uint32 `json:"revision"`
-	Seed       uint32 `json:"seed"`
-	CueRequest
-}
+// Submitter commits a command, and returns its result once a majority of the hubs has stored it.
+// Calls with the same idempotencyKey take effect once. A refusal is a [control.RejectionError].
+type Submitter[C, R any] func(ctx context.Context, idempotencyKey string, command C) (R, error)
 
-// State is the playback's section of the control state.
-type State struct {
-	Timeline *Timeline `json:"timeline"`
-	History  []Cue     `json:"history"` // In firing order.
-}
-
-// ListCues returns at most limit cues whose IDs are above afterID, in firing order.
-func (s State) ListCues(afterID uint64, limit int) []Cue {
-	if len(s.History) == 0 || afterID >= s.getLastCueID() {
-		return []Cue{}
-	}
-	cues := s.History[max(afterID+1, s.History[0].ID)-s.History[0].ID:]
-	return slices.Clip(cues[:min(limit, len(cues))])
-}
-
-func (s State) getLastCueID() uint64 {
-	if len(s.History) == 0 {
-		return 0
-	}
-	return s.History[len(s.History)-1].ID
-}
-
-// withCue fires a valid request.
-func (s State) withCue(stamp Stamp, request CueRequest) (State, Cue) {
-	cue := Cue{ID: s.getLastCueID() + 1, Revision: stamp.Revision, CueRequest: request}
-	cue.Seed = (stamp.Revision*0x9e3779b1 ^ stamp.StartFrame) * 0x85ebca6b
-	active := ActiveCue{ID: cue.ID, Seed: cue.Seed, Look: request.GetLook()}
-	s.Timeline = s.Timeline.WithCue(stamp, active, toFrameCount(request.FadeSeconds))
-	cue.StartFrame = s.Timeline.GetNewestEntry().StartFrame
-	// Appending in place is safe: earlier states have shorter slices, and only the newest is appended to.
-	s.History = append(s.History[max(0, len(s.History)+1-MaxHistoryLength):], cue)
-	return s, cue
-}
-
-// Playback is the replicated timeline and the commands that change it.
+// Playback is the replicated State. Each Submitter runs the State method of the same name.
 type Playback struct {
 	*control.Section[State]
 
-	machine      *control.Machine
-	fireCue      *control.Command[CueRequest, Cue]
-	setStandings *control.Command[[]string, struct{}]
+	Go           Submitter[GoRequest, Status]
+	Back         Submitter[struct{}, Status]
+	Stop         Submitter[struct{}, Status]
+	GoTo         Submitter[GoToRequest, Status]
+	SetMaster    Submitter[MasterRequest, Status]
+	SetBlackout  Submitter[SwitchRequest, Status]
+	SetLimiter   Submitter[SwitchRequest, Status]
+	SetStandings Submitter[Standings, struct{}]
+	AddMedia     Submitter[MediaItem, MediaItem]
+	DeleteMedia  Submitter[string, MediaItem]
+
+	machine  *control.Machine
+	fireCue  Submitter[CueRequest, Cue]
+	loadShow Submitter[Show, Status]
+	follow   Submitter[uint32, Status]
 }
 
 // NewPlayback registers the playback's section and commands on machine.
 func NewPlayback(machine *control.Machine) *Playback {
-	section := control.NewSection(machine, "playback", State{Timeline: &Timeline{}})
+	section := control.NewSection(machine, "playback", NewState())
 	return &Playback{
 		Section:      section,
+		Go:           newSubmitter(section, "go", State.Go),
+		Back:         newSubmitter(section, "back", State.Back),
+		Stop:         newSubmitter(section, "stop", State.Stop),
+		GoTo:         newSubmitter(section, "go_to", State.GoTo),
+		SetMaster:    newSubmitter(section, "set_master", State.SetMaster),
+		SetBlackout:  newSubmitter(section, "set_blackout", State.SetBlackout),
+		SetLimiter:   newSubmitter(section, "set_limiter", State.SetLimiter),
+		SetStandings: newSubmitter(section, "set_standings", State.SetStandings),
+		AddMedia:     newSubmitter(section, "add_media", State.AddMedia),
+		DeleteMedia:  newSubmitter(section, "delete_media", State.DeleteMedia),
 		machine:      machine,
-		fireCue:      control.NewCommand(section, "fire_cue", withStamp(applyFireCue)),
-		setStandings: control.NewCommand(section, "set_standings", withStamp(applySetStandings)),
+		fireCue:      newSubmitter(section, "fire_cue", State.FireCue),
+		loadShow:     newSubmitter(section, "load_show", State.LoadShow),
+		follow:       newSubmitter(section, "follow", State.Follow),
 	}
+}
+
+// newSubmitter registers a command that takes effect CueDelay after the leader received it.
+func newSubmitter[C, R any](section *control.Section[State], kind string, apply func(State, C, Stamp) (State, R, error)) Submitter[C, R] {
+	return control.NewCommand(section, kind, func(state State, command C, meta control.Meta) (State, R, error) {
+		if meta.Epoch == 0 {
+			var zero R
+			return state, zero, fmt.Errorf("the leader's venue clock is not synchronised: %w", control.ErrTryAgain)
+		}
+		earliest := meta.ReceivedAt + radio.VenueTime(CueDelay)
+		return apply(state, command, Stamp{Revision: uint32(meta.Index), StartFrame: radio.GetFrameAt(earliest-1) + 1})
+	}).Submit
 }
 
 // GetTimeline returns the newest timeline that this hub has applied.
@@ -87,55 +78,48 @@ func (p *Playback) GetTimeline() *Timeline {
 	return p.Get().Timeline
 }
 
-// FireCue starts a cue and returns its record once a majority of the hubs has stored it. A request
-// that is invalid, or names a section that the venue lacks, gives a *RequestError.
+// FireCue is the [Submitter] of [State.FireCue]. It first checks the request, also against the venue.
 func (p *Playback) FireCue(ctx context.Context, idempotencyKey string, request CueRequest) (Cue, error) {
-	if err := p.checkRequest(&request); err != nil {
-		return Cue{}, &RequestError{err}
-	}
-	return p.fireCue.Submit(ctx, idempotencyKey, request)
-}
-
-// SetStandings replaces the snapshot that the leaderboard effect shows. sections is in rank order.
-func (p *Playback) SetStandings(ctx context.Context, sections []string) error {
-	_, err := p.setStandings.Submit(ctx, "", sections[:min(len(sections), MaxStandingCount)])
-	return err
-}
-
-// RequestError is the reason for refusing a request before it reached the control log.
-type RequestError struct{ Cause error }
-
-func (e *RequestError) Error() string { return e.Cause.Error() }
-func (e *RequestError) Unwrap() error { return e.Cause }
-
-func (p *Playback) checkRequest(request *CueRequest) error {
 	if err := request.Validate(); err != nil {
+		return Cue{}, control.Reject(err)
+	}
+	if err := p.checkVenue(ctx, request.CheckVenue); err != nil {
+		return Cue{}, err
+	}
+	return p.fireCue(ctx, idempotencyKey, request)
+}
+
+// LoadShow is the [Submitter] of [State.LoadShow]. It first checks the show, also against the venue.
+func (p *Playback) LoadShow(ctx context.Context, idempotencyKey string, show Show) (Status, error) {
+	numbered := show.withDefaultNumbers()
+	if err := numbered.validate(); err != nil {
+		return Status{}, control.Reject(err)
+	}
+	if err := p.checkVenue(ctx, numbered.CheckVenue); err != nil {
+		return Status{}, err
+	}
+	return p.loadShow(ctx, idempotencyKey, *numbered)
+}
+
+// checkVenue refuses a request only against the newest venue, since this hub may lag behind an import.
+func (p *Playback) checkVenue(ctx context.Context, check func(*venue.Venue) error) error {
+	current := &venue.Venue{}
+	if loaded := p.machine.LoadedVenue.Get(); loaded != nil {
+		current = loaded.Venue
+	}
+	if check(current) == nil {
+		return nil
+	}
+	if err := p.machine.ReadBarrier(ctx); err != nil {
 		return err
 	}
-	if loaded := p.machine.LoadedVenue.Get(); loaded != nil {
-		return request.CheckSections(loaded.Venue)
+	if loaded, err := p.machine.WaitForVenue(ctx); err == nil {
+		current = loaded.Venue
+	} else if !errors.Is(err, control.ErrNoVenue) {
+		return err
 	}
-	return request.CheckSections(nil)
-}
-
-// withStamp adapts a function of a Stamp to a control command. The command waits for a synchronised leader.
-func withStamp[C, R any](apply func(State, C, Stamp) (State, R, error)) func(State, C, control.Meta) (State, R, error) {
-	return func(state State, command C, meta control.Meta) (State, R, error) {
-		if meta.Epoch == 0 {
-			var zero R
-			return state, zero, fmt.Errorf("the leader's venue clock is not synchronised: %w", control.ErrTryAgain)
-		}
-		earliest := meta.ReceivedAt + radio.VenueTime(CueDelay)
-		return apply(state, command, Stamp{Revision: uint32(meta.Index), StartFrame: radio.GetFrameAt(earliest-1) + 1})
+	if err := check(current); err != nil {
+		return control.Reject(err)
 	}
-}
-
-func applyFireCue(state State, request CueRequest, stamp Stamp) (State, Cue, error) {
-	state, cue := state.withCue(stamp, request)
-	return state, cue, nil
-}
-
-func applySetStandings(state State, sections []string, stamp Stamp) (State, struct{}, error) {
-	state.Timeline = state.Timeline.WithStandings(stamp, sections)
-	return state, struct{}{}, nil
+	return nil
 }

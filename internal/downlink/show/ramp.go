@@ -1,10 +1,6 @@
 package show
 
-import (
-	"math"
-
-	"github.com/serinth-live/serinth/radio"
-)
+import "math"
 
 // Level is a brightness or an opacity from 0 to FullLevel.
 type Level uint16
@@ -26,6 +22,7 @@ type Ramp struct {
 	To         Level  `json:"to"`
 	StartFrame uint32 `json:"start_frame,omitempty"`
 	FrameCount uint32 `json:"frame_count,omitempty"`
+	IsPaused   bool   `json:"paused,omitempty"` // The level stays at From.
 }
 
 func newConstantRamp(level Level) Ramp { return Ramp{From: level, To: level} }
@@ -34,7 +31,7 @@ func newConstantRamp(level Level) Ramp { return Ramp{From: level, To: level} }
 func (r Ramp) GetLevel(frame uint32) Level {
 	elapsed := int64(frame) - int64(r.StartFrame)
 	switch {
-	case elapsed < 0:
+	case elapsed < 0 || r.IsPaused:
 		return r.From
 	case elapsed >= int64(r.FrameCount):
 		return r.To
@@ -42,7 +39,22 @@ func (r Ramp) GetLevel(frame uint32) Level {
 	return Level(int64(r.From) + (int64(r.To)-int64(r.From))*elapsed/int64(r.FrameCount))
 }
 
-// toFrameCount converts seconds to the nearest number of frames.
-func toFrameCount(seconds float64) uint32 {
-	return uint32(math.Round(seconds * radio.FrameRate))
+// IsRunning reports whether the level still has to change at frame, and is not paused.
+func (r Ramp) IsRunning(frame uint32) bool {
+	return !r.IsPaused && uint64(frame) < uint64(r.StartFrame)+uint64(r.FrameCount)
+}
+
+// pause freezes a running ramp at its level at frame, and keeps the rest of it for resume.
+func (r Ramp) pause(frame uint32) Ramp {
+	if !r.IsRunning(frame) {
+		return r
+	}
+	return Ramp{From: r.GetLevel(frame), To: r.To, FrameCount: r.StartFrame + r.FrameCount - frame, IsPaused: true}
+}
+
+func (r Ramp) resume(frame uint32) Ramp {
+	if r.IsPaused {
+		r.StartFrame, r.IsPaused = frame, false
+	}
+	return r
 }

@@ -27,7 +27,16 @@ type Entry struct {
 	Cues       []ActiveCue `json:"cues"` // Bottom to top.
 	Master     Ramp        `json:"master"`
 	IsBlackout bool        `json:"blackout,omitempty"`
-	Standings  []string    `json:"standings,omitempty"` // The leading sections, first rank first.
+	// IsLimiterOff switches the flash limiter off.
+	IsLimiterOff bool       `json:"limiter_off,omitempty"`
+	Standings    *Standings `json:"standings,omitempty"`
+}
+
+// Standings is a snapshot of the shake counts, for the leaderboard and winner effects.
+type Standings struct {
+	Sections      []string `json:"sections,omitempty"` // The leading sections, first rank first.
+	WinnerSection string   `json:"winner_section,omitempty"`
+	WinnerSeat    *int32   `json:"winner_seat,omitempty"` // An index into the venue's seats.
 }
 
 // ActiveCue is a fired cue that is still part of the output.
@@ -35,7 +44,7 @@ type ActiveCue struct {
 	ID         uint64 `json:"id"`
 	StartFrame uint32 `json:"start_frame"` // The time base of the cue's effects.
 	Seed       uint32 `json:"seed"`
-	Look       *Look  `json:"look"`
+	Look       *Look  `json:"-"`     // Timeline.MarshalJSON stores it once for all entries.
 	Level      Ramp   `json:"level"` // The crossfade from the cues below.
 }
 

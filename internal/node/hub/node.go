@@ -9,6 +9,7 @@ import (
 	"github.com/serinth-live/serinth/internal/api"
 	"github.com/serinth-live/serinth/internal/consensus"
 	"github.com/serinth-live/serinth/internal/control"
+	"github.com/serinth-live/serinth/internal/downlink/render"
 	"github.com/serinth-live/serinth/internal/downlink/show"
 	"github.com/serinth-live/serinth/internal/platform"
 	"github.com/serinth-live/serinth/internal/transport"
@@ -18,13 +19,14 @@ import (
 
 // node holds the parts of a hub that its services share.
 type node struct {
-	env      *platform.Environment
-	endpoint *transport.Endpoint
-	machine  *control.Machine
-	clock    *venueclock.Service
-	playback *show.Playback
-	totals   *totals.Client
-	api      *api.Server
+	env       *platform.Environment
+	endpoint  *transport.Endpoint
+	machine   *control.Machine
+	clock     *venueclock.Service
+	playback  *show.Playback
+	renderers render.Cache
+	totals    *totals.Client
+	api       *api.Server
 	// group is the control log. It is set after the services' constructors have run.
 	group *consensus.Group
 
@@ -81,7 +83,7 @@ func newNode(env *platform.Environment) (*node, error) {
 	n.api.AddClusterOperations(n, clock)
 	n.api.AddClockOperations(clock)
 	n.api.AddCueOperations(n.playback)
-	n.api.AddFrameOperations(n.playback, clock)
+	n.api.AddFrameOperations(n.playback, &n.renderers, clock)
 	n.api.AddTotalsOperations(n.totals)
 
 	n.addWorker("transport", endpoint.Serve)

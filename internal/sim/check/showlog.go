@@ -105,7 +105,9 @@ func (l *showLog) getColors(revision, frame uint32, colors []radio.Color) bool {
 	}
 	index, isCue := slices.BinarySearchFunc(l.cues, revision, func(cue client.Cue, revision uint32) int { return cmp.Compare(cue.Revision, revision) })
 	entry := timeline.GetEntry(frame)
-	isUnaltered := !entry.IsBlackout && entry.Master.GetLevel(frame) == show.FullLevel
+	// The flash limiter may hold an earlier picture, but only soon after a change: neither effect flashes by itself.
+	isHeld := scene.IsLimited() && frame-entry.StartFrame < 2*radio.FrameRate
+	isUnaltered := !isHeld && !entry.IsBlackout && entry.Master.GetLevel(frame) == show.FullLevel
 	if !isCue || !isUnaltered || !computeExactColors(l.cues[index], frame, l.seats, colors) {
 		scene.Render(l.seats, l.rgb)
 		radio.AppendColors(colors[:0], l.rgb)

@@ -1,0 +1,43 @@
+package api
+
+import (
+	"bytes"
+	"context"
+
+	"github.com/serinth-live/serinth/internal/downlink/mediastore"
+	"github.com/serinth-live/serinth/internal/downlink/show"
+)
+
+// maxMediaBodySize exceeds media.MaxClipSize, so a client can convert a larger file itself and upload the clip.
+const maxMediaBodySize = 256 << 20
+
+// AddMediaOperations adds the media library.
+func (s *Server) AddMediaOperations(playback *show.Playback, store *mediastore.Store) {
+	Register(s, Operation{Route: "GET /v1/media", ID: "listMedia", Summary: "List the media library and the uploads in progress"},
+		func(ctx context.Context, _ *struct{}) (*Response[mediastore.Listing], error) {
+			listing, err := store.ListMedia(ctx)
+			return NewResponse(listing), err
+		})
+
+	Register(s, Operation{
+		Route: "PUT /v1/media/{name}", ID: "putMedia", Summary: "Convert and replicate an image, GIF, video or FSEQ file",
+		Class: ClassBulk, MaxBodySize: maxMediaBodySize,
+	}, func(ctx context.Context, input *struct {
+		Idempotent
+		Name    string `path:"name"`
+		RawBody []byte `contentType:"application/octet-stream"`
+	}) (*Response[show.MediaItem], error) {
+		// huma reuses RawBody after the request, and a clip retains its bytes.
+		item, err := store.AddFile(ctx, input.IdempotencyKey, input.Name, bytes.Clone(input.RawBody))
+		return NewResponse(item), err
+	})
+
+	Register(s, Operation{Route: "DELETE /v1/media/{name}", ID: "deleteMedia", Summary: "Delete media that the show does not use"},
+		func(ctx context.Context, input *struct {
+			Idempotent
+			Name string `path:"name"`
+		}) (*Response[show.MediaItem], error) {
+			item, err := playback.DeleteMedia(ctx, input.IdempotencyKey, input.Name)
+			return NewResponse(item), err
+		})
+}

@@ -1,0 +1,77 @@
+package render
+
+import "github.com/serinth-live/serinth/internal/downlink/show"
+
+// sampleCacheSize exceeds historyFrameCount plus the frames that a hub renders ahead.
+const sampleCacheSize = 512
+
+// sampleKey determines a picture. Timelines are immutable, so equal pointers mean equal content.
+type sampleKey struct {
+	frame     uint32
+	level     show.Level
+	cues      *show.ActiveCue
+	standings *show.Standings
+}
+
+type cachedSample struct {
+	key    sampleKey
+	sample sample
+}
+
+// FindShownFrame returns frame, or the earlier frame whose picture the flash limiter holds instead.
+func (r *Renderer) FindShownFrame(timeline *show.Timeline, frame uint32) uint32 {
+	if timeline.GetEntry(frame).IsLimiterOff {
+		return frame
+	}
+	r.samplesMutex.Lock()
+	defer r.samplesMutex.Unlock()
+	return findShownFrame(frame, len(r.zones), func(count int) []sample {
+		samples := r.sampleBuffer[:count]
+		for i := range samples {
+			samples[i] = sample{}
+			if age := uint32(count - 1 - i); age <= frame {
+				samples[i] = r.getSample(timeline.GetEntry(frame-age), frame-age)
+			}
+		}
+		return samples
+	})
+}
+
+func (r *Renderer) getSample(entry *show.Entry, frame uint32) sample {
+	level := entry.GetOutputLevel(frame)
+	if level == 0 {
+		return sample{}
+	}
+	key, cached := sampleKey{frame, level, &entry.Cues[0], entry.Standings}, &r.samples[frame%sampleCacheSize]
+	if cached.key != key {
+		scene, err := r.buildScene(entry, level, moment{frame: frame, isProbe: true})
+		if err != nil {
+			return sample{} // Missing media stops its own frames, and must not stop those of the next cue.
+		}
+		*cached = cachedSample{key, r.zones.measure(scene.Render)}
+	}
+	return cached.sample
+}
+
+// StreamLimiter applies the flash limiter's rule to live input. It is not safe for concurrent use.
+type StreamLimiter struct {
+	zones     zones
+	samples   [historyFrameCount]sample // The newest last.
+	lastFrame uint32
+}
+
+// NewStreamLimiter returns a limiter whose history is black.
+func (r *Renderer) NewStreamLimiter() *StreamLimiter { return &StreamLimiter{zones: r.zones} }
+
+// Admit reports whether rgb, in which pixel i is seat i, may be shown at frame. If not, the caller
+// shows the last admitted picture again. Frames must rise; a skipped one repeats the one before it.
+func (l *StreamLimiter) Admit(frame uint32, rgb []byte) bool {
+	const last = historyFrameCount - 1
+	previous, stepCount := l.samples[last], int(min(frame-l.lastFrame, historyFrameCount))
+	copy(l.samples[:], l.samples[stepCount:])
+	for i := historyFrameCount - stepCount; i < last; i++ {
+		l.samples[i] = previous
+	}
+	l.samples[last], l.lastFrame = l.zones.measure(newSeatPixelShader(rgb, show.FullLevel)), frame
+	return findShownFrame(frame, len(l.zones), func(count int) []sample { return l.samples[historyFrameCount-count:] }) == frame
+}

@@ -1,0 +1,114 @@
+package render
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/serinth-live/serinth/internal/control"
+	"github.com/serinth-live/serinth/internal/downlink/media"
+	"github.com/serinth-live/serinth/internal/downlink/show"
+	"github.com/serinth-live/serinth/radio"
+)
+
+// Errors of [Renderer.Prepare] that end once the source has the pixels.
+var (
+	ErrMediaMissing     = errors.New("this hub has not loaded the media")
+	ErrLiveFrameMissing = errors.New("this hub does not have the frame of live input")
+)
+
+// Sources supplies the pixels that are not in the timeline. Its methods must not block.
+type Sources struct {
+	Media MediaSource
+	Live  LiveSource // Without one, the live effect is black.
+}
+
+// MediaSource returns the clip with the given hash, or nil.
+type MediaSource interface {
+	GetClip(control.Hash) *media.Clip
+}
+
+// LiveSource returns the live input of a frame, if it has arrived.
+type LiveSource interface {
+	GetLiveFrame(frame uint32) (LiveFrame, bool)
+}
+
+// LiveFrame is one frame of live input, after its flash limiter.
+type LiveFrame struct {
+	RGB   []byte // Pixel i is seat i, and seats past the end are black. It must not change afterwards.
+	Level show.Level
+}
+
+func (r *Renderer) getLiveShader(at moment) (shader, error) {
+	if at.isProbe {
+		return fillMean, nil
+	} else if r.sources.Live == nil {
+		return fillBlack, nil
+	}
+	live, hasArrived := r.sources.Live.GetLiveFrame(at.outputFrame)
+	if !hasArrived {
+		return nil, ErrLiveFrameMissing
+	}
+	return newSeatPixelShader(live.RGB, live.Level), nil
+}
+
+func newSeatPixelShader(pixels []byte, level show.Level) shader {
+	return func(seats []int32, rgb []byte) {
+		for i, seat := range seats {
+			var c color
+			if int(seat) < len(pixels)/BytesPerSeat {
+				c = mixColors(0, getColor(pixels, int(seat)), level)
+			}
+			setColor(rgb, i, c)
+		}
+	}
+}
+
+func (r *Renderer) getMediaShader(hash control.Hash, params *show.Params, at moment) (shader, error) {
+	var clip *media.Clip
+	if r.sources.Media != nil {
+		clip = r.sources.Media.GetClip(hash)
+	}
+	if clip == nil {
+		return nil, fmt.Errorf("media %q: %w", params.Media, ErrMediaMissing)
+	}
+	pixels, err := r.decodeFrame(clip, hash, clip.FindFrame(at.elapsed, radio.FrameRate, getOrDefault(params.IsLooping, true)))
+	if err != nil {
+		return nil, fmt.Errorf("media %q: %w", params.Media, err)
+	}
+	if clip.Kind == media.KindSequence {
+		return newSeatPixelShader(pixels, show.FullLevel), nil
+	}
+	placed := r.geometry.fitRaster(clip.Width, clip.Height, params.Mapping, params.Fit)
+	return func(seats []int32, rgb []byte) {
+		for i, seat := range seats {
+			var c color
+			if pixel := placed.findPixel(&r.geometry.seats[seat]); pixel >= 0 {
+				c = getColor(pixels, pixel)
+			}
+			setColor(rgb, i, c)
+		}
+	}, nil
+}
+
+// decodedFrameCount covers the 500 ms that a hub renders ahead, for two clips in a crossfade.
+const decodedFrameCount = 40
+
+type decodedFrame struct {
+	hash   control.Hash
+	index  int
+	pixels []byte
+}
+
+// decodeFrame returns a clip's frame through a cache that replaces its oldest entry.
+func (r *Renderer) decodeFrame(clip *media.Clip, hash control.Hash, index int) ([]byte, error) {
+	r.decodedMutex.Lock()
+	defer r.decodedMutex.Unlock()
+	for i := range r.decoded {
+		if frame := &r.decoded[i]; frame.pixels != nil && frame.index == index && frame.hash == hash {
+			return frame.pixels, nil
+		}
+	}
+	pixels, err := clip.DecodeFrame(index)
+	r.decoded[r.nextDecoded], r.nextDecoded = decodedFrame{hash, index, pixels}, (r.nextDecoded+1)%decodedFrameCount
+	return pixels, err
+}

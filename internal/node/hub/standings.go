@@ -1,0 +1,71 @@
+package hub
+
+import (
+	"cmp"
+	"context"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/serinth-live/serinth/internal/downlink/show"
+	"github.com/serinth-live/serinth/internal/uplink/totals"
+	"github.com/serinth-live/serinth/radio"
+)
+
+// standingsInterval separates two snapshots. Each changed one makes the hubs resend the frames that gateways have buffered.
+const standingsInterval = time.Second
+
+// runStandings copies the standings from the uplink into the timeline for as long as a cue shows them.
+func (n *node) runStandings(ctx context.Context) {
+	for ctx.Err() == nil {
+		state, changed := n.playback.Watch()
+		entry := state.Timeline.GetNewestEntry()
+		if !entry.NeedsStandings(max(entry.StartFrame, radio.GetFrameAt(n.clock.Read().Time))) {
+			select {
+			case <-ctx.Done():
+			case <-changed:
+			}
+			continue
+		}
+		intervalCtx, cancel := context.WithTimeout(ctx, standingsInterval)
+		// After an error the cue keeps its last snapshot until the next interval.
+		if standings, err := n.readStandings(intervalCtx); err == nil && !reflect.DeepEqual(&standings, entry.Standings) {
+			_, _ = n.playback.SetStandings(intervalCtx, "", standings)
+		}
+		<-intervalCtx.Done()
+		cancel()
+	}
+}
+
+func (n *node) readStandings(ctx context.Context) (standings show.Standings, err error) {
+	loaded, err := n.machine.WaitForVenue(ctx)
+	if err != nil {
+		return standings, err
+	}
+	current, err := n.totals.ReadTotals(ctx, 0)
+	if err != nil {
+		return standings, err
+	}
+	sections := slices.Clone(current.Sections)
+	slices.SortStableFunc(sections, func(a, b totals.SectionTotals) int { return cmp.Compare(b.Shakes, a.Shakes) })
+	for _, section := range sections {
+		if section.Shakes > 0 && section.Section != totals.UnboundSection && len(standings.Sections) < show.MaxStandingCount {
+			standings.Sections = append(standings.Sections, section.Section)
+		}
+	}
+	bandID, section, err := n.findWinner(ctx, standings.Sections)
+	if seat, isSeated := loaded.FindSeat(bandID); isSeated {
+		standings.WinnerSeat = &seat
+	}
+	standings.WinnerSection = section
+	return standings, err
+}
+
+// findWinner returns the band and the section that the winner effect lights, or zero values while there are none.
+func (n *node) findWinner(ctx context.Context, leadingSections []string) (bandID uint32, section string, err error) {
+	leaders, err := n.totals.ReadLeaderboard(ctx, 0, 1)
+	if err != nil || len(leaders) == 0 || len(leadingSections) == 0 {
+		return 0, "", err
+	}
+	return leaders[0].BandID, leadingSections[0], nil
+}
