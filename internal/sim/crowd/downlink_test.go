@@ -155,7 +155,7 @@ func TestPacketWithWrongKeyIsCountedAndIgnored(t *testing.T) {
 	h := newHarness(t, newSmallScenario())
 	h.startShow(t, time.Minute)
 	h.transmit(0, h.now+1, radio.AppendBeacon(nil, radio.Key{9}, &radio.Beacon{Epoch: 2}))
-	h.run(stepInterval)
+	h.run(testStepInterval)
 	if invalid, count := h.population.counters.invalidPackets, h.population.countUnsynchronized(); invalid != 1 || count != 0 {
 		t.Errorf("%d invalid packets and %d unsynchronised bands, expected 1 and 0", invalid, count)
 	}

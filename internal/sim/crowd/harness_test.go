@@ -19,7 +19,9 @@ import (
 const (
 	// In these tests venue time equals reference time.
 	testStartTime = int64(100 * time.Second)
-	testKbps      = 2000
+	// testStepInterval divides the durations of the tests, which stepInterval does not.
+	testStepInterval = 20 * time.Millisecond
+	testKbps         = 2000
 	// testBeaconPeriod is the number of frames between two beacons of one gateway.
 	testBeaconPeriod = 8
 )
@@ -104,7 +106,7 @@ func (h *harness) clearRecords() {
 
 func (h *harness) run(duration time.Duration) {
 	for end := h.now + int64(duration); h.now < end; {
-		h.advanceClock(stepInterval)
+		h.advanceClock(testStepInterval)
 		h.step(h.schedule)
 	}
 }

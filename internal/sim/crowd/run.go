@@ -19,7 +19,7 @@ import (
 
 // stepInterval is the period of the simulation. It does not affect when bands play, and sets how
 // reports are batched on their way to a gateway.
-const stepInterval = 20 * time.Millisecond
+const stepInterval = radio.FrameInterval
 
 // Options configures [Run].
 type Options struct {
@@ -142,12 +142,15 @@ func (p *process) finish(ctx context.Context) error {
 		radios.Merge(p.server.GetStatus(gateway))
 	}
 	stats.MaxAirtimeShare = radios.MaxAirtimeShare
+	invalidDatagrams, lostDatagrams := p.server.GetDiscardCounts()
 	p.Logger.Info("crowd finished",
 		"band_count", len(bands.seats),
 		"scheduled_reports", stats.ScheduledReports,
 		"sent_reports", stats.SentReports,
 		"packets", bands.counters.packets,
 		"invalid_packets", bands.counters.invalidPackets,
+		"invalid_datagrams", invalidDatagrams,
+		"lost_datagrams", lostDatagrams,
 		"late_packets", bands.counters.latePackets,
 		"max_packet_delay", time.Duration(bands.counters.maxPacketDelay),
 		"max_hop_error", time.Duration(bands.counters.maxHopError),

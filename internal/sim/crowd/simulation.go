@@ -84,13 +84,13 @@ func (s *simulation) step(schedule world.Schedule) {
 		s.isScheduled = true
 		s.startShow(schedule)
 	}
-	p := s.population
+	p, previous := s.population, s.population.now
 	s.links.Collect(&s.inbox)
 	p.step(s.inbox.Now, s.inbox.Packets)
 	s.applyFaults()
 	s.sendReports()
 	for _, batch := range s.inbox.Outcomes {
-		s.recordOutcomes(batch)
+		s.recordOutcomes(batch, previous)
 	}
 	s.recorder.RecordPlays(p.plays)
 	s.recorder.Advance(p.now)
@@ -135,8 +135,9 @@ func (s *simulation) addHeard(band int32, at int64, packet *radio.RawReport, gat
 	}
 }
 
-// recordOutcomes passes one gateway's record to the checker.
-func (s *simulation) recordOutcomes(batch radiolink.OutcomeBatch) {
+// recordOutcomes passes one gateway's record to the checker. Copies count as heard at heardAfter, the end of
+// the previous step, which errs towards a longer lag.
+func (s *simulation) recordOutcomes(batch radiolink.OutcomeBatch, heardAfter int64) {
 	s.heard, s.outcomes = s.heard[:0], s.outcomes[:0]
 	s.heardGateways = append(s.heardGateways[:0], uint16(batch.Gateway))
 	for reports := batch.Reports; len(reports) > 0; reports = reports[radio.ReportSize:] {
@@ -146,7 +147,7 @@ func (s *simulation) recordOutcomes(batch radiolink.OutcomeBatch) {
 		case !isKnown:
 			s.population.counters.invalidPackets++
 		case batch.Outcome == forward.Heard:
-			s.addHeard(band, batch.ArrivedAt, packet, s.heardGateways)
+			s.addHeard(band, heardAfter, packet, s.heardGateways)
 		default:
 			s.outcomes = append(s.outcomes, check.TappedOutcome{Band: band, Report: packet.Decode(), Outcome: convertOutcome(batch.Outcome)})
 		}

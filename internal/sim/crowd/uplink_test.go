@@ -158,12 +158,12 @@ func TestReplayRepeatsWhatOneGatewayHeard(t *testing.T) {
 	h := newHarness(t, s)
 	h.startShow(t, time.Minute)
 	h.addEvent(s.Events[0])
-	h.run(2*time.Second - stepInterval)
+	h.run(2*time.Second - testStepInterval)
 	h.clearRecords()
 	h.run(time.Second)
 	expected := h.copies[2]
 	h.clearRecords()
-	h.run(stepInterval)
+	h.run(testStepInterval)
 	if live := h.copies[0]; len(expected) == 0 || !slices.Equal(h.copies[2], slices.Concat(live, expected)) {
 		t.Errorf("gateway 2 was given %d copies, expected %d live ones and %d replayed", len(h.copies[2]), len(live), len(expected))
 	}
@@ -180,7 +180,7 @@ func TestWithCollisionsOnlyTappedCopiesCountAsHeard(t *testing.T) {
 	packet := h.copies[1][0]
 	band := h.population.indexByID[packet.BandID()]
 	h.tapped = []radiolink.OutcomeBatch{{Gateway: 1, Outcome: forward.Heard, Reports: packet[:]}, {Gateway: 1, Outcome: forward.Refused, Reports: packet[:]}}
-	h.run(stepInterval)
+	h.run(testStepInterval)
 	if len(h.reports) != 1 || h.reports[0].Band != band || !slices.Equal(h.reports[0].Gateways, []uint16{1}) {
 		t.Errorf("recorded reports are %+v, expected the tapped one", h.reports)
 	}

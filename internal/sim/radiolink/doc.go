@@ -1,4 +1,4 @@
-// Package radiolink carries the simulated radio over TCP, between a gateway process and the crowd
+// Package radiolink carries the simulated radio over sockets, between a gateway process and the crowd
 // processes in its range.
 //
 // The gateway's end is a [Radio]. It enforces airtime, sends each packet with its scheduled time to the
@@ -8,7 +8,8 @@
 //
 // The two ends share no clock. Every message bounds the offset between them from one side, which lets
 // the server place each packet on its own clock with a known error. A packet is usable at its scheduled
-// end or at its real arrival, whichever is later.
+// end or at its real arrival, whichever is later. The kernel stamps that arrival, so a crowd process
+// that is short of CPU loses no frame.
 //
 // The link uses the operating system's sockets directly, so wired faults do not affect it.
 // Writes never block: a peer that stops reading loses messages, and the loss is counted.

@@ -10,13 +10,6 @@ import (
 	"github.com/serinth-live/serinth/radio"
 )
 
-// Limits of what a server holds between two calls of Collect. Beyond either it stops reading, and the
-// gateways count what they then cannot write. Each is several seconds of the arena's traffic.
-const (
-	maxPendingPacketCount = 1 << 18
-	maxPendingReportBytes = 64 << 20
-)
-
 // Packet is a downlink packet. Its times are on the server's clock.
 type Packet struct {
 	Gateway int
@@ -32,16 +25,15 @@ type Packet struct {
 
 // OutcomeBatch is a gateway's record of one outcome for several copies.
 type OutcomeBatch struct {
-	Gateway   int
-	Outcome   forward.Outcome
-	ArrivedAt int64
+	Gateway int
+	Outcome forward.Outcome
 	// Reports holds the concatenated copies.
 	Reports []byte
 }
 
 // Inbox is what has become usable between two calls of [Server.Collect].
 type Inbox struct {
-	// Now is the time of the call. Every packet of a later call has a later UsableAt.
+	// Now is the time of the call. Every packet of a later call has this UsableAt or a later one.
 	Now int64
 	// Packets is ordered by UsableAt.
 	Packets  []*Packet
@@ -50,24 +42,18 @@ type Inbox struct {
 	reportBytes []byte
 }
 
-// inboxQueue holds what has arrived and has not been collected.
+// inboxQueue holds what has been read and not collected. Its Now is that of the last collection.
+// A radio accepts packets at most medium.MaxLeadTime ahead, which bounds their number.
 type inboxQueue struct {
 	Inbox
 	freePackets []*Packet
 }
 
-func (q *inboxQueue) isFull() bool {
-	return len(q.Packets) >= maxPendingPacketCount || len(q.reportBytes) >= maxPendingReportBytes
-}
-
-// addDownlink queues the packets of a downlink payload that arrived at now, or none if it is malformed.
-func (q *inboxQueue) addDownlink(gateway int, payload []byte, crowdBound, now int64) error {
-	if len(payload) < timeSize {
-		return fmt.Errorf("%w: downlink payload has %d bytes", errMalformed, len(payload))
-	}
-	offset, hopError := estimateOffset(crowdBound, getTime(payload))
+// addTransmissions queues the packets of a datagram that arrived at now, or none if it is malformed.
+// offset converts their times to the server's clock, to within hopError.
+func (q *inboxQueue) addTransmissions(gateway int, payload []byte, offset, hopError, now int64) error {
 	initialCount := len(q.Packets)
-	for payload = payload[timeSize:]; len(payload) > 0; {
+	for len(payload) > 0 {
 		airtime, data, rest, err := cutTransmission(payload)
 		if err != nil {
 			q.Packets = q.Packets[:initialCount]
@@ -94,20 +80,20 @@ func (q *inboxQueue) allocatePacket() *Packet {
 	return packet
 }
 
-func (q *inboxQueue) addOutcomes(gateway int, payload []byte, now int64) error {
+func (q *inboxQueue) addOutcomes(gateway int, payload []byte) error {
 	if len(payload)%radio.ReportSize != 1 {
 		return fmt.Errorf("%w: outcomes payload has %d bytes", errMalformed, len(payload))
 	}
 	start := len(q.reportBytes)
 	q.reportBytes = append(q.reportBytes, payload[1:]...)
-	q.Outcomes = append(q.Outcomes, OutcomeBatch{gateway, forward.Outcome(payload[0]), now, q.reportBytes[start:]})
+	q.Outcomes = append(q.Outcomes, OutcomeBatch{gateway, forward.Outcome(payload[0]), q.reportBytes[start:]})
 	return nil
 }
 
 // exchange recycles the content of inbox, and moves to it the outcomes and the packets usable at now.
 func (q *inboxQueue) exchange(inbox *Inbox, now int64) {
 	q.freePackets = append(q.freePackets, inbox.Packets...)
-	inbox.Now, inbox.Packets = now, inbox.Packets[:0]
+	q.Now, inbox.Now, inbox.Packets = now, now, inbox.Packets[:0]
 	inbox.Outcomes, q.Outcomes = q.Outcomes, inbox.Outcomes[:0]
 	inbox.reportBytes, q.reportBytes = q.reportBytes, inbox.reportBytes[:0]
 	pending := q.Packets[:0]
@@ -119,10 +105,7 @@ func (q *inboxQueue) exchange(inbox *Inbox, now int64) {
 		}
 	}
 	q.Packets = pending
-}
-
-func (i *Inbox) sortPackets() {
-	slices.SortFunc(i.Packets, func(a, b *Packet) int {
+	slices.SortFunc(inbox.Packets, func(a, b *Packet) int {
 		if a.UsableAt != b.UsableAt {
 			return cmp.Compare(a.UsableAt, b.UsableAt)
 		}

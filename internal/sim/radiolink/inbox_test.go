@@ -36,12 +36,10 @@ func TestHopErrorContainsTrueOffset(t *testing.T) {
 }
 
 func TestPacketIsUsableOnlyAfterAirtimeAndArrival(t *testing.T) {
-	// The crowd's clock is 1000 ahead, and each direction takes 10.
-	payload := appendTime(nil, -990)
-	payload = appendTransmission(payload, medium.Interval{Start: 300, End: 400}, []byte("on time"))
+	payload := appendTransmission(nil, medium.Interval{Start: 300, End: 400}, []byte("on time"))
 	payload = appendTransmission(payload, medium.Interval{Start: 100, End: 200}, []byte("late"))
 	var queue inboxQueue
-	if err := queue.addDownlink(0, payload, 1010, 1250); err != nil {
+	if err := queue.addTransmissions(0, payload, 1000, 10, 1250); err != nil {
 		t.Fatal(err)
 	}
 	var inbox Inbox
@@ -63,31 +61,46 @@ func TestPacketIsUsableOnlyAfterAirtimeAndArrival(t *testing.T) {
 	}
 }
 
-func FuzzDownlinkMessage(f *testing.F) {
-	payload := appendTransmission(appendTime(nil, 0), medium.Interval{Start: 1, End: 2}, []byte("packet"))
-	f.Add(appendMessage(nil, message{kindDownlink, 5, payload}))
-	f.Add(appendMessage(nil, message{kindDownlink, 5, payload[:len(payload)-1]}))
-	f.Add([]byte{0xff, 0xff, 0xff})
+func FuzzDownlinkDatagram(f *testing.F) {
+	datagram := appendTransmission(downlinkHeader{1, 2, 3, 4}.append(nil), medium.Interval{Start: 1, End: 2}, []byte("packet"))
+	f.Add(datagram)
+	f.Add(datagram[:len(datagram)-1])
+	f.Add(datagram[:5])
 	f.Fuzz(func(t *testing.T, data []byte) {
-		m, err := newMessageReader(bytes.NewReader(data)).read()
-		if err != nil {
-			return
-		}
 		var queue inboxQueue
-		if err := queue.addDownlink(0, m.payload, 0, 0); err != nil {
+		header, transmissions, err := cutDownlinkHeader(data)
+		if err != nil || queue.addTransmissions(0, transmissions, 0, 0, 0) != nil {
 			if len(queue.Packets) > 0 {
-				t.Fatalf("malformed payload queued %d packets", len(queue.Packets))
+				t.Fatalf("malformed datagram queued %d packets", len(queue.Packets))
 			}
 			return
 		}
-		offset, _ := estimateOffset(0, getTime(m.payload))
-		encoded := appendTime(nil, getTime(m.payload))
+		encoded := header.append(nil)
 		for _, packet := range queue.Packets {
-			airtime := medium.Interval{Start: packet.Airtime.Start - offset, End: packet.Airtime.End - offset}
-			encoded = appendTransmission(encoded, airtime, packet.Data)
+			encoded = appendTransmission(encoded, packet.Airtime, packet.Data)
 		}
-		if !bytes.HasPrefix(data, appendMessage(nil, message{m.kind, m.sentAt, encoded})) {
+		if !bytes.Equal(data, encoded) {
+			t.Fatal("accepted datagram does not survive a round trip")
+		}
+	})
+}
+
+func FuzzStreamMessage(f *testing.F) {
+	encoded := appendMessage(nil, message{kindOutcomes, 5, make([]byte, 33)})
+	f.Add(encoded)
+	f.Add(encoded[:20])
+	f.Add(appendMessage(nil, message{kindStatus, 5, make([]byte, 64)}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		m, rest, err := cutMessage(data)
+		if err != nil {
+			return
+		}
+		if !bytes.Equal(data, append(appendMessage(nil, m), rest...)) {
 			t.Fatal("accepted message does not survive a round trip")
+		}
+		server := NewServer(ServerOptions{GatewayCount: 1, Now: getMachineTime})
+		if server.handleMessage(0, m) != nil && (len(server.queue.Outcomes) > 0 || server.GetStatus(0) != Status{}) {
+			t.Fatal("refused message changed the server's state")
 		}
 	})
 }

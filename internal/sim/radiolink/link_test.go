@@ -7,12 +7,13 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/serinth-live/serinth/internal/sim/medium"
 	"github.com/serinth-live/serinth/internal/uplink/forward"
 	"github.com/serinth-live/serinth/radio"
 )
@@ -119,7 +120,7 @@ func startRadio(t *testing.T, uplinkChannels int, crowds ...*testCrowd) *testRad
 		}
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		return !slices.ContainsFunc(r.crowds, func(crowd crowdLink) bool { return crowd.writer == nil })
+		return !slices.ContainsFunc(r.crowds, func(crowd crowdLink) bool { return !crowd.isSubscribed })
 	})
 	return r
 }
@@ -190,7 +191,50 @@ func TestPacketsReachOnlyCrowdsThatListen(t *testing.T) {
 			t.Errorf("beacon occupies %v, expected %v", packet.Airtime, airtime)
 		}
 	}
-	waitUntil(t, "status arrives", func() bool { return first.GetStatus(testGateway).Transmitted == 4 })
+	waitUntil(t, "status arrives", func() bool { first.collect(); return first.GetStatus(testGateway).Transmitted == 4 })
+}
+
+func TestArrivalIsStampedByKernelNotByPoll(t *testing.T) {
+	crowd := startCrowd(t, 1)
+	r := startRadio(t, 0, crowd)
+	r.options.Clock = frozenClock{}
+	// The kernel enables timestamps asynchronously, and stamps the first datagrams when they are read.
+	at := radio.LocalTime(time.Hour)
+	waitUntil(t, "a packet is usable before the poll that reads it", func() bool {
+		r.mutex.Lock()
+		r.scheduler = medium.NewScheduler(TransmitterCount)
+		r.mutex.Unlock()
+		if err := r.Transmit([]radio.Transmission{{At: at, Packet: newTile(1)}}); err != nil {
+			t.Fatal(err)
+		}
+		polledAfter := crowd.options.Now() + int64(5*time.Millisecond)
+		waitUntil(t, "the packet's airtime has passed", func() bool { return crowd.options.Now() > polledAfter })
+		crowd.collect()
+		return len(crowd.inbox.Packets) == 1 && crowd.inbox.Packets[0].UsableAt < polledAfter
+	})
+}
+
+func TestLargeBatchIsSplitAndDiscardsAreCounted(t *testing.T) {
+	const packetCount = 200
+	crowd := startCrowd(t, 1)
+	r := startRadio(t, 0, crowd)
+	r.options.Clock = frozenClock{}
+	var transmissions []radio.Transmission
+	for index := range time.Duration(packetCount) {
+		at := radio.LocalTime(time.Hour + index/2*2*time.Millisecond)
+		transmissions = append(transmissions, radio.Transmission{At: at, Transmitter: uint8(index % 2), Packet: make([]byte, radio.MaxPacketSize)})
+	}
+	r.mutex.Lock()
+	r.crowds[0].header.sequence += 3
+	_, writeErr := r.crowds[0].datagrams.write(downlinkHeader{token: 1}.append(nil))
+	r.mutex.Unlock()
+	if err := errors.Join(writeErr, r.Transmit(transmissions)); err != nil {
+		t.Fatal(err)
+	}
+	waitUntil(t, "every packet is usable", func() bool { crowd.collect(); return len(crowd.packets) == packetCount })
+	if invalidCount, lostCount := crowd.GetDiscardCounts(); invalidCount != 1 || lostCount != 3 {
+		t.Errorf("%d datagrams are invalid and %d lost, expected 1 and 3", invalidCount, lostCount)
+	}
 }
 
 func TestTransmitRefusesInvalidBatch(t *testing.T) {
@@ -218,8 +262,7 @@ func TestOutcomesReturnToOwnCrowdAndOutliveGateway(t *testing.T) {
 	r.Observe(forward.Acknowledged, slices.Concat(newReport(22)[:], newReport(11)[:], newReport(33)[:]))
 	r.stop()
 	for bandID, crowd := range map[uint32]*testCrowd{11: first, 22: second} {
-		waitUntil(t, "gateway is disconnected", func() bool { return !crowd.IsConnected(testGateway) })
-		crowd.collect()
+		waitUntil(t, "gateway is disconnected", func() bool { crowd.collect(); return !crowd.IsConnected(testGateway) })
 		if len(crowd.outcomes) != 1 || !bytes.Equal(crowd.outcomes[forward.Acknowledged], newReport(bandID)[:]) {
 			t.Errorf("outcomes are %v, expected only the acknowledgement of band %d", crowd.outcomes, bandID)
 		}
@@ -283,7 +326,8 @@ func TestServerClosesInvalidConnection(t *testing.T) {
 	for name, data := range map[string][]byte{
 		"key of another run": appendMessage(nil, message{kind: kindHello, payload: newHello(radio.Key{9}, 0)}),
 		"unknown gateway":    appendMessage(nil, message{kind: kindHello, payload: newHello(testKey, 3)}),
-		"oversized message":  bytes.Repeat([]byte{0xff}, headerSize),
+		"oversized message":  slices.Concat(hello, bytes.Repeat([]byte{0xff}, headerSize)),
+		"not a hello":        bytes.Repeat([]byte{0xff}, len(hello)),
 		"truncated outcomes": appendMessage(hello, message{kind: kindOutcomes, payload: make([]byte, 20)}),
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -293,13 +337,15 @@ func TestServerClosesInvalidConnection(t *testing.T) {
 				t.Fatal(err)
 			}
 			defer conn.Close()
-			_, writeErr := conn.Write(data)
-			if err := errors.Join(writeErr, conn.SetReadDeadline(time.Now().Add(testTimeout))); err != nil {
+			if _, err := conn.Write(data); err != nil {
 				t.Fatal(err)
 			}
-			if _, err := io.ReadAll(conn); errors.Is(err, os.ErrDeadlineExceeded) {
-				t.Fatal("server kept the connection")
-			}
+			var isClosed atomic.Bool
+			go func() {
+				_, _ = io.ReadAll(conn) // A reset is a close too.
+				isClosed.Store(true)
+			}()
+			waitUntil(t, "server closes the connection", func() bool { crowd.collect(); return isClosed.Load() })
 			if crowd.collect(); crowd.IsConnected(0) || len(crowd.outcomes) != 0 {
 				t.Error("invalid input changed the server's state")
 			}

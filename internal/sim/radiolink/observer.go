@@ -19,7 +19,7 @@ func (r *Radio) Observe(outcome forward.Outcome, reports []byte) {
 		batch := reports[:min(len(reports), maxBatchSize)]
 		reports = reports[len(batch):]
 		for index := range r.crowds {
-			r.crowds[index].payload = append(r.crowds[index].payload[:0], byte(outcome))
+			r.crowds[index].outcomes = append(r.crowds[index].outcomes[:0], byte(outcome))
 		}
 		for ; len(batch) >= radio.ReportSize; batch = batch[radio.ReportSize:] {
 			index, isKnown := r.crowdByBand[(*radio.RawReport)(batch).BandID()]
@@ -28,9 +28,13 @@ func (r *Radio) Observe(outcome forward.Outcome, reports []byte) {
 				continue
 			}
 			crowd := &r.crowds[index]
-			crowd.payload = append(crowd.payload, batch[:radio.ReportSize]...)
-			crowd.itemCount++
+			crowd.outcomes = append(crowd.outcomes, batch[:radio.ReportSize]...)
 		}
-		r.status.LostOutcomes += r.sendPayloads(kindOutcomes)
+		for index := range r.crowds {
+			crowd := &r.crowds[index]
+			if count := len(crowd.outcomes) / radio.ReportSize; count > 0 && !crowd.send(kindOutcomes, crowd.outcomes) {
+				r.status.LostOutcomes += int64(count)
+			}
+		}
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"sync"
 	"time"
 
@@ -52,17 +51,6 @@ type Radio struct {
 	// crowdByBand is learned from the reports that arrive, so that a gateway needs no seat map.
 	crowdByBand map[uint32]uint16
 	status      Status
-}
-
-// crowdLink is the gateway's state for one crowd.
-type crowdLink struct {
-	// writer is nil until the crowd's first message has arrived.
-	writer *messageWriter
-	bound  offsetBound
-	tiles  TileSet
-	// payload and itemCount describe the message being built.
-	payload   []byte
-	itemCount int64
 }
 
 var _ radio.Radio = (*Radio)(nil)
@@ -119,59 +107,6 @@ func (r *Radio) Run(ctx context.Context) error {
 	}
 }
 
-// serveCrowd connects to one crowd and handles its messages until the connection fails.
-func (r *Radio) serveCrowd(ctx context.Context, index int) error {
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", r.options.CrowdAddresses[index])
-	if err != nil {
-		return err
-	}
-	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	writer, err := newMessageWriter(conn.(*net.TCPConn))
-	if err != nil {
-		return err
-	}
-	writer.write(message{kindHello, getMachineTime(), newHello(r.options.Key, r.options.GatewayIndex)})
-	writer.flush()
-	defer func() {
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		r.crowds[index] = crowdLink{}
-	}()
-	reader := newMessageReader(conn)
-	for {
-		m, err := reader.read()
-		if err != nil {
-			return err
-		}
-		if err := r.handleMessage(index, writer, m); err != nil {
-			return err
-		}
-		if m.kind == kindUplink {
-			r.receiver.deliver(ctx, index, getTime(m.payload), m.payload[timeSize:])
-		}
-	}
-}
-
-// handleMessage validates m and updates the link's state from it.
-func (r *Radio) handleMessage(index int, writer *messageWriter, m message) error {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	crowd := &r.crowds[index]
-	crowd.bound.observe(m.sentAt, getMachineTime())
-	switch {
-	case m.kind == kindSubscription:
-		crowd.writer, crowd.tiles = writer, append(crowd.tiles[:0], m.payload...)
-	case m.kind == kindUplink && len(m.payload)%uplinkItemSize == timeSize:
-		for items := m.payload[timeSize:]; len(items) > 0; items = items[uplinkItemSize:] {
-			r.crowdByBand[(*radio.RawReport)(items[timeSize:]).BandID()] = uint16(index)
-		}
-	default:
-		return fmt.Errorf("%w: kind %d with %d bytes from a crowd", errMalformed, m.kind, len(m.payload))
-	}
-	return nil
-}
-
 // readClocks returns simultaneous readings of the gateway's clock and the machine's.
 func (r *Radio) readClocks() (gatewayTime, machineTime int64) {
 	for range 10 { // Only preemption between the readings makes an attempt fail.
@@ -197,10 +132,6 @@ func (r *Radio) Transmit(transmissions []radio.Transmission) error {
 	defer r.mutex.Unlock()
 	gatewayTime, machineTime := r.readClocks()
 	r.scheduler.Advance(gatewayTime)
-	for index := range r.crowds {
-		crowd := &r.crowds[index]
-		crowd.payload = appendTime(crowd.payload[:0], crowd.bound.get(machineTime))
-	}
 	for _, t := range transmissions {
 		start, duration := int64(t.At), int64(radio.GetAirtime(len(t.Packet), r.GetCapabilities().TransmitterKbps))
 		if !r.reserveAirtime(int(t.Transmitter), medium.Interval{Start: start, End: start + duration}) {
@@ -211,12 +142,13 @@ func (r *Radio) Transmit(transmissions []radio.Transmission) error {
 		isTile := err == nil
 		for index := range r.crowds {
 			if crowd := &r.crowds[index]; !isTile || crowd.tiles.ContainsGroup(&header) {
-				crowd.payload = appendTransmission(crowd.payload, medium.Interval{Start: start, End: start + duration}, t.Packet)
-				crowd.itemCount++
+				r.status.LostPackets += crowd.addPacket(medium.Interval{Start: start, End: start + duration}, t.Packet)
 			}
 		}
 	}
-	r.status.LostPackets += r.sendPayloads(kindDownlink)
+	for index := range r.crowds {
+		r.status.LostPackets += r.crowds[index].sendDatagram()
+	}
 	return nil
 }
 
@@ -233,26 +165,6 @@ func (r *Radio) reserveAirtime(transmitter int, airtime medium.Interval) bool {
 		r.status.TransmitterBusy++
 	}
 	return err == nil
-}
-
-// sendPayloads sends each crowd the message built for it, if that has items, and returns the number of items lost.
-func (r *Radio) sendPayloads(kind byte) (lostCount int64) {
-	for index := range r.crowds {
-		crowd := &r.crowds[index]
-		if crowd.itemCount > 0 && !crowd.send(kind, crowd.payload) {
-			lostCount += crowd.itemCount
-		}
-		crowd.itemCount = 0
-	}
-	return lostCount
-}
-
-func (c *crowdLink) send(kind byte, payload []byte) bool {
-	if c.writer == nil {
-		return false
-	}
-	defer c.writer.flush()
-	return c.writer.write(message{kind, getMachineTime(), payload})
 }
 
 // GetStatus returns the radio's counters.

@@ -3,17 +3,15 @@ package radiolink
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/serinth-live/serinth/radio"
 )
-
-const helloTimeout = 30 * time.Second
 
 // ServerOptions configures a [Server].
 type ServerOptions struct {
@@ -25,137 +23,99 @@ type ServerOptions struct {
 	Logger *slog.Logger
 }
 
-// Server is a crowd's end of its links. Serve, IsConnected and GetStatus are safe for concurrent use;
-// the other methods belong to the one goroutine that simulates the bands.
+// Server is a crowd's end of its links. It reads them only when Collect is called; the kernel stamps
+// each arrival in the meantime. It is safe for concurrent use.
 type Server struct {
 	options ServerOptions
 
 	mutex sync.Mutex
-	// hasRoom is signalled when queue may no longer be full.
-	hasRoom sync.Cond
-	queue   inboxQueue
-	// connected holds the writer of each gateway's newest connection, or nil.
-	connected []*messageWriter
-	statuses  []Status
-
-	gateways []gatewayLink
+	// connections includes those that a newer one has replaced, until they are read to their end.
+	connections []*gatewayConnection
+	// newest and statuses have an element for each gateway.
+	newest   []*gatewayConnection
+	statuses []Status
 	tiles    TileSet
-}
 
-// gatewayLink is the simulating goroutine's state for one gateway.
-type gatewayLink struct {
-	writer          *messageWriter
-	hasSubscription bool
-	payload         []byte
+	queue          inboxQueue
+	datagramBuffer [maxDatagramSize]byte
+	discards       discardCounts
 }
 
 // NewServer returns a server that listens for no tile.
 func NewServer(options ServerOptions) *Server {
-	s := &Server{
-		options:   options,
-		connected: make([]*messageWriter, options.GatewayCount),
-		statuses:  make([]Status, options.GatewayCount),
-		gateways:  make([]gatewayLink, options.GatewayCount),
+	return &Server{
+		options:  options,
+		newest:   make([]*gatewayConnection, options.GatewayCount),
+		statuses: make([]Status, options.GatewayCount),
+		queue:    inboxQueue{Inbox: Inbox{Now: options.Now()}},
 	}
-	s.hasRoom.L = &s.mutex
-	return s
 }
 
-// Serve accepts gateways until ctx ends, and then closes listener and returns nil.
+// Serve accepts gateways until ctx ends, and then closes listener and every link and returns nil.
 func (s *Server) Serve(ctx context.Context, listener *net.TCPListener) error {
-	var group sync.WaitGroup
-	defer group.Wait()
-	connCtx, cancel := context.WithCancel(ctx)
+	defer s.closeConnections()
+	var handshakes sync.WaitGroup
+	defer handshakes.Wait()
+	serveCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	context.AfterFunc(connCtx, func() {
-		listener.Close()
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.hasRoom.Broadcast()
-	})
+	context.AfterFunc(serveCtx, func() { listener.Close() })
 	for {
 		conn, err := listener.AcceptTCP()
-		if ctx.Err() != nil {
-			return nil
-		} else if err != nil {
+		if err != nil {
+			if ctx.Err() != nil {
+				return nil
+			}
 			return fmt.Errorf("accept radio link: %w", err)
 		}
-		group.Go(func() {
+		handshakes.Go(func() {
 			defer conn.Close()
-			defer context.AfterFunc(connCtx, func() { conn.Close() })()
-			if err := s.serveGateway(connCtx, conn); connCtx.Err() == nil {
-				s.options.Logger.Info("radio link closed", "remote_address", conn.RemoteAddr(), "error", err)
+			defer context.AfterFunc(serveCtx, func() { conn.Close() })()
+			connection, err := acceptGateway(conn, s.options)
+			if err != nil {
+				s.options.Logger.Warn("radio link refused", "remote_address", conn.RemoteAddr(), "error", err)
+				return
 			}
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			s.connections, s.newest[connection.gateway] = append(s.connections, connection), connection
 		})
 	}
 }
 
-func (s *Server) serveGateway(ctx context.Context, conn *net.TCPConn) error {
-	reader := newMessageReader(conn)
-	gateway, err := s.readHello(conn, reader)
-	if err != nil {
-		return err
-	}
-	writer, err := newMessageWriter(conn)
-	if err != nil {
-		return err
-	}
-	s.mutex.Lock()
-	s.connected[gateway] = writer
-	s.mutex.Unlock()
-	defer func() {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		if s.connected[gateway] == writer {
-			s.connected[gateway] = nil
-		}
-	}()
-	var bound offsetBound
-	for {
-		m, err := reader.read()
-		if err == nil {
-			err = s.handleMessage(ctx, gateway, &bound, m)
-		}
-		if err != nil {
-			return fmt.Errorf("gateway %d: %w", gateway, err)
-		}
-	}
-}
-
-func (s *Server) readHello(conn *net.TCPConn, reader *messageReader) (gateway int, err error) {
-	if err := conn.SetReadDeadline(time.Now().Add(helloTimeout)); err != nil {
-		return 0, err
-	}
-	m, err := reader.read()
-	if err != nil {
-		return 0, err
-	}
-	if gateway, err = parseHello(s.options.Key, m); err != nil {
-		return 0, err
-	}
-	if gateway >= s.options.GatewayCount {
-		return 0, fmt.Errorf("gateway index is %d, expected below %d", gateway, s.options.GatewayCount)
-	}
-	return gateway, conn.SetReadDeadline(time.Time{})
-}
-
-func (s *Server) handleMessage(ctx context.Context, gateway int, bound *offsetBound, m message) error {
+func (s *Server) closeConnections() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for s.queue.isFull() {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		s.hasRoom.Wait()
+	for _, connection := range s.connections {
+		connection.close()
 	}
-	// Reading the clock under the lock keeps every arrival later than the previous Inbox.Now.
-	now := s.options.Now()
-	bound.observe(m.sentAt, now)
+	s.connections = nil
+	clear(s.newest)
+}
+
+// Collect replaces the content of inbox, which becomes invalid, with what has become usable since.
+func (s *Server) Collect(inbox *Inbox) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := s.options.Now() // Before the sockets are read, so that no earlier arrival is left in them.
+	s.connections = slices.DeleteFunc(s.connections, func(c *gatewayConnection) bool {
+		datagramErr := c.readDatagrams(&s.queue, s.datagramBuffer[:], &s.discards)
+		_, streamErr := c.reader.drain(func(m message, _ int64) error { return s.handleMessage(c.gateway, m) })
+		err := errors.Join(datagramErr, streamErr)
+		if err != nil {
+			s.options.Logger.Info("radio link closed", "gateway", c.gateway, "error", err)
+			if c.close(); s.newest[c.gateway] == c {
+				s.newest[c.gateway] = nil
+			}
+		}
+		return err != nil
+	})
+	s.queue.exchange(inbox, now)
+}
+
+func (s *Server) handleMessage(gateway int, m message) error {
 	switch m.kind {
-	case kindDownlink:
-		return s.queue.addDownlink(gateway, m.payload, bound.get(now), now)
 	case kindOutcomes:
-		return s.queue.addOutcomes(gateway, m.payload, now)
+		return s.queue.addOutcomes(gateway, m.payload)
 	case kindStatus:
 		var status Status
 		if _, err := binary.Decode(m.payload, binary.LittleEndian, &status); err != nil {
@@ -172,7 +132,7 @@ func (s *Server) handleMessage(ctx context.Context, gateway int, bound *offsetBo
 func (s *Server) IsConnected(gateway int) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.connected[gateway] != nil
+	return s.newest[gateway] != nil
 }
 
 // GetStatus returns the newest status of gateway. Its MaxAirtimeShare covers earlier processes too.
@@ -182,58 +142,44 @@ func (s *Server) GetStatus(gateway int) Status {
 	return s.statuses[gateway]
 }
 
-// Collect replaces the content of inbox, which becomes invalid, with what has become usable since.
-func (s *Server) Collect(inbox *Inbox) {
+// GetDiscardCounts returns the number of downlink datagrams that were invalid, and that were lost on the way.
+func (s *Server) GetDiscardCounts() (invalidCount, lostCount int64) {
 	s.mutex.Lock()
-	s.queue.exchange(inbox, s.options.Now())
-	for gateway, writer := range s.connected {
-		if link := &s.gateways[gateway]; link.writer != writer {
-			*link = gatewayLink{writer: writer, payload: make([]byte, timeSize)}
-		}
-	}
-	s.hasRoom.Broadcast()
-	s.mutex.Unlock()
-	inbox.sortPackets()
+	defer s.mutex.Unlock()
+	return s.discards.invalid, s.discards.lost
 }
 
 // Subscribe sets the tiles that gateways send from the next Flush on. It keeps tiles.
 func (s *Server) Subscribe(tiles TileSet) {
-	if slices.Equal(tiles, s.tiles) {
-		return
-	}
-	s.tiles = tiles
-	for gateway := range s.gateways {
-		s.gateways[gateway].hasSubscription = false
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !slices.Equal(tiles, s.tiles) {
+		s.tiles = tiles
+		for _, connection := range s.connections {
+			connection.hasSubscription = false
+		}
 	}
 }
 
 // QueueReport queues a copy of report, transmitted at reference time start, for gateway's radio.
-// It returns false if the gateway is not connected or has stopped reading. Call Flush before the next Collect.
+// It returns false if the gateway is not connected or has stopped reading.
 func (s *Server) QueueReport(gateway int, start int64, report *radio.RawReport) bool {
-	link := &s.gateways[gateway]
-	if !link.hasSubscription || !link.writer.hasRoom(len(link.payload)+uplinkItemSize) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	c := s.newest[gateway]
+	if c == nil || !c.writer.hasRoom(len(c.payload)+uplinkItemSize) {
 		return false
 	}
-	link.payload = append(appendTime(link.payload, start), report[:]...)
+	c.payload = append(appendTime(c.payload, start), report[:]...)
 	return true
 }
 
 // Flush sends the queued reports. Every report queued later must start at or after watermark.
 // A gateway without reports gets a message too, which keeps the hop's measurement fresh.
 func (s *Server) Flush(watermark int64) {
-	for gateway := range s.gateways {
-		link := &s.gateways[gateway]
-		if link.writer == nil {
-			continue
-		}
-		now := s.options.Now()
-		if link.hasSubscription {
-			binary.LittleEndian.PutUint64(link.payload, uint64(watermark))
-			link.writer.write(message{kindUplink, now, link.payload}) // QueueReport has checked for room.
-			link.payload = link.payload[:timeSize]
-		} else {
-			link.hasSubscription = link.writer.write(message{kindSubscription, now, s.tiles})
-		}
-		link.writer.flush()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, connection := range s.connections {
+		connection.flush(s.tiles, watermark)
 	}
 }

@@ -1,13 +1,13 @@
 package radiolink
 
 import (
-	"bufio"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
-	"net"
-	"syscall"
+	"slices"
+
+	"golang.org/x/sys/unix"
 )
 
 // Every message is
@@ -20,7 +20,7 @@ const (
 	maxPayloadSize = 1 << 20
 	// maxBacklogSize bounds the bytes that a stream holds for a peer that does not read.
 	maxBacklogSize = 2 << 20
-	readBufferSize = 32 << 10
+	minReadSize    = 16 << 10
 )
 
 type message struct {
@@ -29,62 +29,84 @@ type message struct {
 	payload []byte
 }
 
-// messageReader splits a byte stream into messages.
-type messageReader struct {
-	source  *bufio.Reader
-	header  [headerSize]byte
-	payload []byte
+func appendMessage(destination []byte, m message) []byte {
+	destination = binary.LittleEndian.AppendUint32(destination, uint32(len(m.payload)))
+	destination = append(destination, m.kind)
+	destination = appendTime(destination, m.sentAt)
+	return append(destination, m.payload...)
 }
 
-func newMessageReader(source io.Reader) *messageReader {
-	return &messageReader{source: bufio.NewReaderSize(source, readBufferSize)}
-}
-
-// read returns the next message, whose payload is valid until the next call.
-func (r *messageReader) read() (message, error) {
-	if _, err := io.ReadFull(r.source, r.header[:]); err != nil {
-		return message{}, err
+// cutMessage splits the first message from source, which it borrows. It returns io.ErrUnexpectedEOF if that is incomplete.
+func cutMessage(source []byte) (m message, rest []byte, err error) {
+	if len(source) < headerSize {
+		return m, source, io.ErrUnexpectedEOF
 	}
-	size := int64(binary.LittleEndian.Uint32(r.header[:]))
+	size := binary.LittleEndian.Uint32(source)
 	if size > maxPayloadSize {
-		return message{}, fmt.Errorf("%w: payload has %d bytes, limit %d", errMalformed, size, maxPayloadSize)
+		return m, source, fmt.Errorf("%w: payload has %d bytes, limit %d", errMalformed, size, maxPayloadSize)
 	}
-	if int(size) > cap(r.payload) {
-		r.payload = make([]byte, size, size+size/4)
+	end := headerSize + int(size)
+	if len(source) < end {
+		return m, source, io.ErrUnexpectedEOF
 	}
-	r.payload = r.payload[:size]
-	if _, err := io.ReadFull(r.source, r.payload); err != nil {
-		return message{}, err
-	}
-	return message{kind: r.header[4], sentAt: int64(binary.LittleEndian.Uint64(r.header[5:])), payload: r.payload}, nil
+	return message{kind: source[4], sentAt: getTime(source[5:]), payload: source[headerSize:end]}, source[end:], nil
 }
 
-// messageWriter writes messages to a socket without blocking. Its owner serialises calls.
-type messageWriter struct {
-	socket syscall.RawConn
-	// backlog holds the bytes that the kernel has not accepted yet.
-	backlog []byte
-	// writeBacklog is bound once, because a method value would be allocated at each flush.
-	writeBacklog func(descriptor uintptr) bool
-	hasFailed    bool
+// messageReader reads messages from a stream socket without blocking.
+type messageReader struct {
+	socket socket
+	// now reads the clock on which arrivals are reported.
+	now func() int64
+	// buffer holds the start of an incomplete message.
+	buffer []byte
 }
 
-func newMessageWriter(conn *net.TCPConn) (*messageWriter, error) {
-	socket, err := conn.SyscallConn()
-	if err != nil {
-		return nil, err
-	}
-	w := &messageWriter{socket: socket}
-	w.writeBacklog = func(descriptor uintptr) bool {
-		size, err := syscall.Write(int(descriptor), w.backlog)
-		if err == nil {
-			w.backlog = w.backlog[:copy(w.backlog, w.backlog[size:])]
-		} else if !errors.Is(err, syscall.EAGAIN) && !errors.Is(err, syscall.EINTR) {
-			w.hasFailed = true
+// drain passes handle each message that has arrived, up to about maxBacklogSize bytes, with a time no earlier
+// than its arrival. handle borrows the payload. drain reports whether it emptied the socket, and returns
+// io.EOF once the peer has closed it.
+func (r *messageReader) drain(handle func(m message, arrivedAt int64) error) (isEmpty bool, err error) {
+	for total := 0; total < maxBacklogSize; {
+		r.buffer = slices.Grow(r.buffer, minReadSize)
+		size, age, err := r.socket.read(r.buffer[len(r.buffer):cap(r.buffer)])
+		switch {
+		case errors.Is(err, unix.EAGAIN):
+			return true, nil
+		case err != nil:
+			return true, err
+		case size == 0:
+			return true, io.EOF
 		}
-		return true // Do not wait until the socket is writable.
+		total += size
+		if err := r.handleMessages(r.buffer[:len(r.buffer)+size], r.now()-int64(age), handle); err != nil {
+			return true, err
+		}
 	}
-	return w, nil
+	return false, nil
+}
+
+func (r *messageReader) handleMessages(data []byte, arrivedAt int64, handle func(message, int64) error) error {
+	for {
+		m, rest, err := cutMessage(data)
+		if errors.Is(err, io.ErrUnexpectedEOF) {
+			r.buffer = append(r.buffer[:0], data...)
+			return nil
+		}
+		if err == nil {
+			err = handle(m, arrivedAt)
+		}
+		if err != nil {
+			return err
+		}
+		data = rest
+	}
+}
+
+// messageWriter writes messages to a stream socket without blocking.
+type messageWriter struct {
+	socket socket
+	// backlog holds the bytes that the kernel has not accepted yet.
+	backlog   []byte
+	hasFailed bool
 }
 
 // hasRoom reports whether write would accept a payload of payloadSize bytes.
@@ -104,14 +126,8 @@ func (w *messageWriter) write(m message) bool {
 // flush gives the kernel as much of the backlog as it accepts at once. A failure leaves the socket
 // open, because the reader must still receive what the peer sent before it died.
 func (w *messageWriter) flush() {
-	if len(w.backlog) > 0 && !w.hasFailed && w.socket.Write(w.writeBacklog) != nil {
-		w.hasFailed = true
+	if len(w.backlog) > 0 && !w.hasFailed {
+		size, err := w.socket.write(w.backlog)
+		w.backlog, w.hasFailed = w.backlog[:copy(w.backlog, w.backlog[size:])], err != nil
 	}
-}
-
-func appendMessage(destination []byte, m message) []byte {
-	destination = binary.LittleEndian.AppendUint32(destination, uint32(len(m.payload)))
-	destination = append(destination, m.kind)
-	destination = appendTime(destination, m.sentAt)
-	return append(destination, m.payload...)
 }

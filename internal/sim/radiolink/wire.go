@@ -15,20 +15,22 @@ import (
 // Payloads from a gateway to a crowd:
 //
 //	hello     | gateway index (2) | HMAC-SHA-256 of the index under the run's key (32) |
-//	downlink  | gateway's offset bound (8) | { start (8) | airtime (4) | size (1) | packet } ... |
 //	outcomes  | outcome (1) | report (32) ... |
 //	status    | Status, in encoding/binary's layout |
 //
 // and from a crowd to a gateway:
 //
-//	subscription | bitmap of the tiles that the crowd's bands listen for |
+//	subscription | datagram port (2) | bitmap of the tiles that the crowd's bands listen for |
 //	uplink       | watermark (8) | { start (8) | report (32) } ... |
+//
+// Downlink packets travel in datagrams, because the kernel stamps the arrival of each:
+//
+//	| token (8) | sequence (8) | send time (8) | gateway's offset bound (8) | { start (8) | airtime (4) | size (1) | packet } ... |
 //
 // Downlink times are on the gateway machine's clock. Uplink times are on the simulator's reference
 // clock and serve only to find collisions; no later message holds a report that starts before watermark.
 const (
 	kindHello = iota + 1
-	kindDownlink
 	kindOutcomes
 	kindStatus
 	kindSubscription
@@ -36,7 +38,11 @@ const (
 )
 
 const (
-	timeSize               = 8
+	timeSize           = 8
+	helloSize          = 2 + sha256.Size
+	downlinkHeaderSize = 32
+	// maxDatagramSize holds one frame at the default bit rate.
+	maxDatagramSize        = 16 << 10
 	transmissionHeaderSize = timeSize + 4 + 1
 	uplinkItemSize         = timeSize + radio.ReportSize
 )
@@ -61,7 +67,7 @@ func newHello(key radio.Key, gateway int) []byte {
 }
 
 func parseHello(key radio.Key, m message) (gateway int, err error) {
-	if m.kind != kindHello || len(m.payload) < 2 {
+	if m.kind != kindHello || len(m.payload) != helloSize {
 		return 0, fmt.Errorf("%w: first message has kind %d and %d bytes, expected a hello", errMalformed, m.kind, len(m.payload))
 	}
 	gateway = int(binary.LittleEndian.Uint16(m.payload))
@@ -69,6 +75,35 @@ func parseHello(key radio.Key, m message) (gateway int, err error) {
 		return 0, fmt.Errorf("hello of gateway %d does not match this run's key", gateway)
 	}
 	return gateway, nil
+}
+
+// getToken returns the value that tells a gateway's datagrams from those of another run.
+func getToken(key radio.Key, gateway int) uint64 {
+	return binary.LittleEndian.Uint64(newHello(key, gateway)[2:])
+}
+
+type downlinkHeader struct {
+	token uint64
+	// sequence is 1 in the first datagram of a connection.
+	sequence, sentAt, gatewayBound int64
+}
+
+func (h downlinkHeader) append(destination []byte) []byte {
+	destination = binary.LittleEndian.AppendUint64(destination, h.token)
+	destination = binary.LittleEndian.AppendUint64(destination, uint64(h.sequence))
+	return appendTime(appendTime(destination, h.sentAt), h.gatewayBound)
+}
+
+func cutDownlinkHeader(source []byte) (header downlinkHeader, rest []byte, err error) {
+	if len(source) < downlinkHeaderSize {
+		return header, nil, fmt.Errorf("%w: datagram has %d bytes", errMalformed, len(source))
+	}
+	return downlinkHeader{
+		token:        binary.LittleEndian.Uint64(source),
+		sequence:     int64(binary.LittleEndian.Uint64(source[8:])),
+		sentAt:       getTime(source[16:]),
+		gatewayBound: getTime(source[24:]),
+	}, source[downlinkHeaderSize:], nil
 }
 
 func appendTransmission(destination []byte, airtime medium.Interval, packet []byte) []byte {
@@ -126,7 +161,7 @@ type Status struct {
 	// UplinkCollisions counts reports that overlapped another on a receive channel.
 	UplinkCollisions int64
 	// LostPackets and LostOutcomes count what the simulator itself lost, because a crowd was not
-	// connected or did not read.
+	// connected or did not read. [Server.GetDiscardCounts] counts datagrams that were lost after sending.
 	LostPackets, LostOutcomes int64
 }
 
