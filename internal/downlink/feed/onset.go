@@ -1,26 +1,21 @@
 package feed
 
 import (
-	"math"
 	"time"
 
 	"github.com/serinth-live/serinth/internal/venueclock"
 )
 
 const (
-	// deliveryTime is allowed for the other hubs to learn of a revision, render its first frame and
-	// deliver it. A frame that reached only some gateways before its hand-off would tear the picture.
-	deliveryTime = 12 * time.Millisecond
-	// lateDeliveryTime applies to a revision that has missed its start frame anyway. The cause is
-	// usually a fault, during which hubs are further apart and some gateways have only one feed.
-	lateDeliveryTime = 50 * time.Millisecond
+	// deliveryTime is allowed for announcing an onset, and for rendering and delivering its frame.
+	deliveryTime = 10 * time.Millisecond
+	// lateDeliveryTime is added for a revision that has missed its start frame anyway. The cause is
+	// usually a fault or an overload, during which every step is slower.
+	lateDeliveryTime = 20 * time.Millisecond
 )
 
-// onset is the first frame that a hub sends, given its newest revision.
-//
-// It matters for a cue that commits too late for its start frame. Hubs apply the cue a few
-// milliseconds apart, so on their own they would sometimes choose different frames. Instead each
-// announces its choice to the others, and all use the earliest.
+// onset is the first frame that a hub sends, given its newest revision. It matters for a cue that
+// commits too late for its start frame.
 type onset struct {
 	Epoch, Revision, Frame uint32
 }
@@ -38,20 +33,23 @@ type onsetTracker struct {
 	announced onset
 }
 
-func (t *onsetTracker) setProgram(program *Program, now venueclock.Reading) {
+// setProgram allows twice replyTime on top of deliveryTime, so that a hub with a slow link chooses a
+// later onset than the others do, and adopts theirs.
+func (t *onsetTracker) setProgram(program *Program, now venueclock.Reading, replyTime time.Duration) {
 	previous := t.current
 	if t.current = (scheduledProgram{Program: program}); program == nil || !now.IsSynchronized {
 		return
 	}
-	frame := GetHandoffFrame(now.Time.Add(deliveryTime)) + 1
+	deliveredAt := now.Time.Add(deliveryTime + 2*replyTime)
+	frame := GetHandoffFrame(deliveredAt) + 1
 	switch {
 	case previous.Program == nil:
 	case previous.Picture.GetRevision(frame-1) != program.Picture.GetRevision(frame-1):
-		frame = GetHandoffFrame(now.Time.Add(lateDeliveryTime)) + 1
-	default: // The change is in time, and the previous program's first frames may still be on their way.
-		frame = max(previous.onset.Frame, frame-1)
+		frame = GetHandoffFrame(deliveredAt.Add(lateDeliveryTime)) + 1
+	default: // The change is in time for all frames that it affects.
+		frame = previous.onset.Frame
 	}
-	t.current.onset = onset{now.Epoch, program.Picture.GetRevision(math.MaxUint32), frame}
+	t.current.onset = onset{now.Epoch, program.getNewestRevision(), frame}
 	t.current.onset.takeEarlier(t.announced)
 }
 

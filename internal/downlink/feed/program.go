@@ -1,5 +1,7 @@
 package feed
 
+import "math"
+
 // Picture is the colour of every seat in every frame. It is safe for concurrent use.
 type Picture interface {
 	// GetRevision returns the revision of frame. Together they determine the frame's colours.
@@ -22,6 +24,8 @@ type Program struct {
 	Encoder, PreviousEncoder *Encoder
 	FirstFrame               uint32
 }
+
+func (p *Program) getNewestRevision() uint32 { return p.Picture.GetRevision(math.MaxUint32) }
 
 func (p *Program) getEncoder(frame uint32) *Encoder {
 	if frame < p.FirstFrame && p.PreviousEncoder != nil {
