@@ -11,36 +11,36 @@ const udpHeaderSize = 8
 
 // spreadDatagrams makes the kernel deliver each datagram to one of the sockets. By default it would
 // choose by source address, and so put all of one desk's datagrams in one buffer.
-func spreadDatagrams(descriptors []int, broadcastKeyOffset int) error {
-	socketCount := uint32(len(descriptors))
-	err := attachProgram(descriptors[0], unix.SO_ATTACH_REUSEPORT_CBPF, []bpf.Instruction{
-		bpf.LoadExtension{Num: bpf.ExtRand},
-		bpf.ALUOpConstant{Op: bpf.ALUOpMod, Val: socketCount},
-		bpf.RetA{},
-	})
-	if err != nil || broadcastKeyOffset == 0 {
-		return err
+func spreadDatagrams(descriptors []int, keyOffset int) error {
+	modulo := bpf.ALUOpConstant{Op: bpf.ALUOpMod, Val: uint32(len(descriptors))}
+	if keyOffset == 0 {
+		return attachProgram(descriptors[0], unix.SO_ATTACH_REUSEPORT_CBPF, []bpf.Instruction{bpf.LoadExtension{Num: bpf.ExtRand}, modulo, bpf.RetA{}})
 	}
-	// Every socket is offered each broadcast datagram, and keeps it if key mod socketCount is its index.
-	// The key of a datagram that is too short to have one is its length.
-	keyOffset := uint32(udpHeaderSize + broadcastKeyOffset)
+	// Every socket is offered each broadcast datagram, so each must refuse those of the others.
+	// This filter sees the UDP header, which the program that chooses a socket does not.
 	for index, descriptor := range descriptors {
-		err := attachProgram(descriptor, unix.SO_ATTACH_FILTER, []bpf.Instruction{
-			bpf.LoadExtension{Num: bpf.ExtType},
-			bpf.JumpIf{Cond: bpf.JumpEqual, Val: unix.PACKET_HOST, SkipTrue: 5},
-			bpf.LoadExtension{Num: bpf.ExtLen},
-			bpf.JumpIf{Cond: bpf.JumpLessOrEqual, Val: keyOffset, SkipTrue: 1},
-			bpf.LoadAbsolute{Off: keyOffset, Size: 1},
-			bpf.ALUOpConstant{Op: bpf.ALUOpMod, Val: socketCount},
+		err := attachProgram(descriptor, unix.SO_ATTACH_FILTER, append(loadKey(udpHeaderSize+keyOffset),
+			modulo,
 			bpf.JumpIf{Cond: bpf.JumpEqual, Val: uint32(index), SkipFalse: 1},
-			bpf.RetConstant{Val: maxDatagramSize + udpHeaderSize},
+			bpf.RetConstant{Val: udpHeaderSize + maxDatagramSize},
 			bpf.RetConstant{Val: 0},
-		})
+		))
 		if err != nil {
 			return err
 		}
 	}
-	return nil
+	return attachProgram(descriptors[0], unix.SO_ATTACH_REUSEPORT_CBPF, append(loadKey(keyOffset), modulo, bpf.RetA{}))
+}
+
+// loadKey returns instructions that load the byte at offset, or 0 if the datagram is too short.
+func loadKey(offset int) []bpf.Instruction {
+	return []bpf.Instruction{
+		bpf.LoadExtension{Num: bpf.ExtLen},
+		bpf.JumpIf{Cond: bpf.JumpGreaterThan, Val: uint32(offset), SkipTrue: 2},
+		bpf.LoadConstant{Dst: bpf.RegA, Val: 0},
+		bpf.Jump{Skip: 1},
+		bpf.LoadAbsolute{Off: uint32(offset), Size: 1},
+	}
 }
 
 func attachProgram(descriptor, option int, instructions []bpf.Instruction) error {

@@ -29,9 +29,9 @@ type Options struct {
 	// network interface on which it joins; empty selects the default route's.
 	MaxGroupCount int
 	Interface     string
-	// BroadcastKeyOffset is the offset of a byte that varies among broadcast datagrams. It selects the one
-	// socket that keeps each. It must be 0 for multicast, which goes only to the socket that joined.
-	BroadcastKeyOffset int
+	// KeyOffset is the offset of a byte that varies among datagrams, and selects the socket of each. With 0
+	// the choice is random. Broadcast needs a key. Multicast needs 0, as it goes to the socket that joined.
+	KeyOffset int
 
 	// socketBufferSize lets tests ask for no more than a stock kernel gives.
 	socketBufferSize int
@@ -72,7 +72,7 @@ func (g *Group) openSockets() error {
 	if socketCount == 1 {
 		return nil
 	}
-	return spreadDatagrams(g.descriptors, g.options.BroadcastKeyOffset)
+	return spreadDatagrams(g.descriptors, g.options.KeyOffset)
 }
 
 func (g *Group) addSocket() error {

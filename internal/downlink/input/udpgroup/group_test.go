@@ -80,12 +80,14 @@ func checkBurst(t *testing.T, group *Group, count int, getDestination func(index
 // ArtNet issue 26: a small buffer lost every fourth universe. One stock socket holds fewer than 365.
 func TestUnicastBurstsSurviveStockBuffers(t *testing.T) {
 	host := fmt.Sprintf("127.%d.%d.1", 1+rand.IntN(254), rand.IntN(256))
-	group := openGroup(t, host, Options{BufferSize: 8 << 20, BroadcastKeyOffset: 1})
-	checkBurst(t, group, 8*universeCount, func(int) netip.Addr { return netip.MustParseAddr(host) })
+	for keyOffset := range 2 {
+		group := openGroup(t, host, Options{BufferSize: 8 << 20, KeyOffset: keyOffset})
+		checkBurst(t, group, 8*universeCount, func(int) netip.Addr { return netip.MustParseAddr(host) })
+	}
 }
 
 func TestBroadcastIsDeliveredOnce(t *testing.T) {
-	group := openGroup(t, "0.0.0.0", Options{BufferSize: 8 << 20, BroadcastKeyOffset: 1})
+	group := openGroup(t, "0.0.0.0", Options{BufferSize: 8 << 20, KeyOffset: 1})
 	checkBurst(t, group, 8*universeCount, func(int) netip.Addr { return netip.MustParseAddr("127.255.255.255") })
 }
 
