@@ -33,18 +33,26 @@ type SystemNetwork struct{}
 func (SystemNetwork) Listen(address string) (net.Listener, error) {
 	listenConfig := net.ListenConfig{KeepAliveConfig: keepAlive, Control: setPeerTimeout}
 	listenConfig.SetMultipathTCP(false) // Multipath sockets do not support TCP_USER_TIMEOUT.
-	return listenConfig.Listen(context.Background(), "tcp", address)
+	listener, err := listenConfig.Listen(context.Background(), "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return streamListener{listener}, nil
 }
 
 // Dial implements [Network].
 func (SystemNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
 	dialer := net.Dialer{KeepAliveConfig: keepAlive, Control: setPeerTimeout}
-	return dialer.DialContext(ctx, "tcp", address)
+	return wrapStream(dialer.DialContext(ctx, "tcp", address))
 }
 
 // ListenPacket implements [Network].
 func (SystemNetwork) ListenPacket(address string) (net.PacketConn, error) {
-	return net.ListenPacket("udp", address)
+	conn, err := net.ListenPacket("udp", address)
+	if err != nil {
+		return nil, err
+	}
+	return wrapDatagrams(conn.(*net.UDPConn))
 }
 
 func setPeerTimeout(_, _ string, socket syscall.RawConn) error {
