@@ -36,6 +36,8 @@ type StatusObserver interface {
 type Membership struct {
 	Voters   []config.Name `json:"voters"`
 	Learners []config.Name `json:"learners,omitempty"`
+	// Version orders the arguments of [Group.SetTargetMembership]. It is 0 until the first change.
+	Version uint64 `json:"membership_version,omitempty"`
 }
 
 // GroupOptions describes one group.

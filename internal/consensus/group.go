@@ -7,7 +7,6 @@ import (
 	"maps"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/serinth-live/serinth/internal/config"
 	"github.com/serinth-live/serinth/internal/consensus/core"
@@ -116,46 +115,12 @@ func (g *Group) SetPreferredLeader(name config.Name) {
 	g.host.updateNode(func() { g.host.node.SetPreferredLeader(g.id, getNodeID(name)) })
 }
 
-// TransferLeadership returns once the voter successor leads. Call it on the leader.
-// The leadership returns to a healthy preferred leader after two seconds.
-func (g *Group) TransferLeadership(ctx context.Context, successor config.Name) error {
-	if !slices.Contains(g.GetStatus().Voters, successor) {
-		return fmt.Errorf("%s is not a voter of group %d", successor, g.id)
-	}
-	return g.repeatStep(ctx, func() (bool, error) { return g.host.node.StepTransfer(g.id, getNodeID(successor)) })
-}
-
-// ChangeMembership changes the membership one node at a time until it equals target. Call it on the leader.
-// A new voter must run a replica, and first catches up as a learner. If target removes the leader, it hands over
-// and returns a [NotLeaderError]. After any error, calling it again on the current leader continues the change.
-func (g *Group) ChangeMembership(ctx context.Context, target Membership) error {
+// SetTargetMembership makes this node, whenever it leads, change the membership one node at a time until it equals target.
+// A new voter must run a replica, and first catches up as a learner. A target older than the last change has no effect.
+func (g *Group) SetTargetMembership(target Membership) error {
 	membership, err := g.host.parseMembership(target)
-	if err != nil {
-		return err
+	if err == nil {
+		g.host.updateNode(func() { g.host.node.SetTargetMembership(g.id, membership) })
 	}
-	return g.repeatStep(ctx, func() (bool, error) { return g.host.node.StepMembership(g.id, membership) })
-}
-
-// OverrideRecovery makes a starting replica stop waiting for [Status.MissingVoters].
-// If this node's disk is old, entries that only those voters hold are lost.
-func (g *Group) OverrideRecovery() {
-	g.host.updateNode(func() { g.host.node.OverrideRecovery(g.id) })
-}
-
-// repeatStep calls step under the host's mutex, once a tick, until it is done or fails.
-func (g *Group) repeatStep(ctx context.Context, step func() (bool, error)) error {
-	ticker := time.NewTicker(core.TickInterval)
-	defer ticker.Stop()
-	for {
-		isDone, err := false, ErrStopped
-		g.host.updateNode(func() { isDone, err = step() })
-		if isDone || err != nil {
-			return g.host.translateError(err)
-		}
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-			return fmt.Errorf("change group %d: %w", g.id, ctx.Err())
-		}
-	}
+	return err
 }

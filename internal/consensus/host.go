@@ -175,10 +175,7 @@ func (h *Host) dispatchOutput() {
 		}
 	}
 	for _, task := range output.Tasks {
-		h.tasks = append(h.tasks, groupTask{task, h.groups[task.Group]})
-	}
-	if len(output.Tasks) > 0 {
-		h.taskSignal.notify()
+		h.enqueueTask(task)
 	}
 	clear(output.Envelopes)
 	clear(output.Tasks)

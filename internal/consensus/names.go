@@ -47,7 +47,7 @@ func (h *Host) parseMembership(membership Membership) (core.Membership, error) {
 			return core.Membership{}, err
 		}
 	}
-	parsed := core.Membership{Voters: getNodeIDs(membership.Voters), Learners: getNodeIDs(membership.Learners)}
+	parsed := core.Membership{Voters: getNodeIDs(membership.Voters), Learners: getNodeIDs(membership.Learners), Version: membership.Version}
 	if parsed.Validate() != nil {
 		return core.Membership{}, fmt.Errorf("membership has voters %v and learners %v, expected distinct nodes and at least one voter",
 			membership.Voters, membership.Learners)

@@ -20,6 +20,13 @@ func (t groupTask) abandon() {
 	}
 }
 
+// enqueueTask requires the mutex.
+func (h *Host) enqueueTask(task core.Task) {
+	if h.tasks = append(h.tasks, groupTask{task, h.groups[task.Group]}); len(h.tasks) == 1 {
+		h.taskSignal.notify()
+	}
+}
+
 // runTasks is the one goroutine that calls state machines and callbacks. Its queue
 // refers to entries of the log in memory, so the limits on proposals bound it too.
 func (h *Host) runTasks() {
@@ -76,7 +83,7 @@ func (g *Group) publishStatus(source *core.Status) {
 	h := g.host
 	status := Status{
 		Term: source.Term, Leader: h.getName(source.Leader), IsLeader: source.IsLeader, IsCaughtUp: source.IsCaughtUp,
-		Membership:    Membership{Voters: h.getNames(source.Membership.Voters), Learners: h.getNames(source.Membership.Learners)},
+		Membership:    Membership{Voters: h.getNames(source.Membership.Voters), Learners: h.getNames(source.Membership.Learners), Version: source.Membership.Version},
 		MissingVoters: h.getNames(source.MissingVoters),
 	}
 	if observer, isObserver := g.machine.(StatusObserver); isObserver {

@@ -132,10 +132,6 @@ func (c *chaos) injectFault() {
 	case kind < 13:
 		n.syncTime = c.drawDuration(300 * time.Millisecond)
 		c.schedule(duration, func() { n.syncTime = time.Millisecond })
-	case kind < 14:
-		if p, successor := n.process, c.drawNode(group, 0).id; p != nil {
-			p.runCall(func() { _, _ = p.core.StepTransfer(group, successor) }) // A refusal is one of the cases.
-		}
 	default:
 		c.disturbLinks(n, duration)
 	}
@@ -164,23 +160,35 @@ func (c *chaos) drawTarget() {
 		ids = append(ids, core.NodeID(index+1))
 	}
 	voterCount := drawValue(c.simulation, 3, 3, 4, 5)
-	c.targets[c.drawGroup()] = core.Membership{Voters: ids[:voterCount], Learners: ids[voterCount:][:c.random.IntN(len(ids)-voterCount+1)]}
+	learners := ids[voterCount:][:c.random.IntN(len(ids)-voterCount+1)]
+	c.targets[c.drawGroup()] = core.Membership{Voters: slices.Sorted(slices.Values(ids[:voterCount])), Learners: slices.Sorted(slices.Values(learners)), Version: uint64(c.now)}
 }
 
-// stepMemberships reports whether every group has reached its target.
-func (c *chaos) stepMemberships() bool {
-	doneCount := 0
-	for id, target := range c.targets {
-		if leader := c.findLeader(core.GroupID(id)); leader != nil {
-			p := leader.process
-			p.runCall(func() {
-				if isDone, _ := p.core.StepMembership(core.GroupID(id), target); isDone { // A refusal is retried.
-					doneCount++
-				}
-			})
+// announceTargets reaches each node with the given probability, so that some leaders have outdated targets.
+func (c *chaos) announceTargets(probability float64) {
+	for _, n := range c.nodes[1:] {
+		if n.process != nil && c.drawBool(probability) {
+			for id, target := range c.targets {
+				n.process.core.SetTargetMembership(core.GroupID(id), target)
+			}
 		}
 	}
-	return doneCount == len(c.targets)
+}
+
+func (c *chaos) hasReachedTargets() bool {
+	c.announceTargets(1)
+	for id, target := range c.targets {
+		leader := c.findLeader(core.GroupID(id))
+		if leader == nil {
+			return false
+		}
+		state := leader.process.core.DescribeReplica(core.GroupID(id))
+		actual := leader.process.machines[id].status.Membership
+		if state.ChangeIndex != 0 || !slices.Equal(actual.Voters, target.Voters) || !slices.Equal(actual.Learners, target.Learners) {
+			return false
+		}
+	}
+	return true
 }
 
 func (c *chaos) runFaults() {
@@ -205,7 +213,7 @@ func (c *chaos) runFaults() {
 	})
 	if c.isChanging {
 		c.repeatAction(700*time.Millisecond, faultDuration, c.drawTarget)
-		c.repeatAction(core.TickInterval, faultDuration, func() { c.stepMemberships() })
+		c.repeatAction(core.TickInterval, faultDuration, func() { c.announceTargets(0.3) })
 	}
 	c.runFor(faultDuration)
 	c.onSent, c.lossRate, c.duplicateRate, c.strayRate = nil, 0, 0, 0
@@ -213,7 +221,7 @@ func (c *chaos) runFaults() {
 
 // checkRecovery requires every group to reach its target, to commit, and to serve a read on every member.
 func (c *chaos) checkRecovery() {
-	c.runUntil("every group has its target membership", recoveryTimeout, c.stepMemberships)
+	c.runUntil("every group has its target membership", recoveryTimeout, c.hasReachedTargets)
 	for id, target := range c.targets {
 		c.waitForCommit(core.GroupID(id), recoveryTimeout)
 		for _, member := range slices.Concat(target.Voters, target.Learners) {

@@ -133,6 +133,7 @@ func (r *replica) tickLeader() {
 		r.getRaw().Tick()
 	}
 	r.tickPlacement()
+	r.tickMembership()
 }
 
 func (n *Node) getResponseTicks() int {

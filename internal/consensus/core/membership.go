@@ -21,8 +21,9 @@ func newMembershipChange(kind pb.ConfChangeType, id NodeID) *pb.ConfChange {
 }
 
 func (r *replica) applyMembershipChange(entry *pb.Entry) {
-	state := r.getRaw().ApplyConfChange(decodeMembershipChange(entry))
-	r.log.membership = Membership{Voters: state.GetVoters(), Learners: state.GetLearners()}
+	change := decodeMembershipChange(entry)
+	state := r.getRaw().ApplyConfChange(change)
+	r.log.membership = Membership{Voters: state.GetVoters(), Learners: state.GetLearners(), Version: change.GetId()}
 	r.snapshots.isDue = true // A new member accepts only a snapshot that lists it.
 }
 
@@ -48,36 +49,32 @@ func (m Membership) Validate() error {
 	return nil
 }
 
-// StepMembership moves group towards target by at most one change, and reports whether it has arrived.
-// The caller repeats it about once a tick. A leader that target does not list as a voter
-// hands over last, and the caller then continues on the new leader.
-func (n *Node) StepMembership(group GroupID, target Membership) (isDone bool, err error) {
-	r := n.getReplica(group)
-	if r == nil {
-		return false, ErrUnknownGroup
+// SetTargetMembership makes this node move group to target, which must be valid, whenever it leads. It does nothing
+// while the group's version is higher, so that a leader with an outdated target cannot undo a change.
+func (n *Node) SetTargetMembership(group GroupID, target Membership) {
+	if r := n.getReplica(group); r != nil {
+		r.target = Membership{Voters: mergeNodes(target.Voters), Learners: mergeNodes(target.Learners), Version: target.Version}
 	}
-	r.processReady()
-	if err := target.Validate(); err != nil {
-		return false, err
-	} else if err := r.checkLeader(); err != nil {
-		return false, err
-	}
-	if index, _ := r.findPendingChanges(); index != 0 {
-		return false, nil
-	}
-	current := r.log.membership
-	if slices.Equal(current.Voters, mergeNodes(target.Voters)) && slices.Equal(current.Learners, mergeNodes(target.Learners)) {
-		return true, nil
+}
+
+// tickMembership makes at most one change. A leader that the target does not list as a voter hands over last.
+func (r *replica) tickMembership() {
+	current, target := r.log.membership, r.target
+	if len(target.Voters) == 0 || target.Version < current.Version || current.hasSameMembers(target) || r.checkLeader() != nil {
+		return
+	} else if index, _ := r.findPendingChanges(); index != 0 {
+		return
 	}
 	if change := r.chooseMembershipChange(target); change != nil {
-		return false, r.getRaw().ProposeConfChange(change)
-	}
-	if !target.HasVoter(n.config.ID) && !slices.ContainsFunc(target.Voters, func(id NodeID) bool { return !current.HasVoter(id) }) {
+		change.Id = new(target.Version)
+		if err := r.getRaw().ProposeConfChange(change); err != nil {
+			panic(fmt.Sprintf("leader of group %d refused a membership change: %v", r.id, err))
+		}
+	} else if !target.HasVoter(r.node.config.ID) && !slices.ContainsFunc(target.Voters, func(id NodeID) bool { return !current.HasVoter(id) }) {
 		if index := slices.IndexFunc(target.Voters, r.isReadyToLead); index >= 0 {
 			r.startHandover(target.Voters[index])
 		}
 	}
-	return false, nil
 }
 
 // chooseMembershipChange returns nil if no step is safe yet. A new voter first catches up as a learner. A responsive

@@ -1,7 +1,6 @@
 package core
 
 import (
-	"fmt"
 	"slices"
 	"time"
 )
@@ -59,7 +58,7 @@ func (r *replica) tickPlacement() {
 func (r *replica) isPreferredLeaderHealthy() bool {
 	id := r.election.preferredLeader
 	delay, isKnown := r.node.getPeerDelay(id)
-	return isKnown && r.isResponsive(id) && delay <= r.node.health.delay+slowMargin
+	return isKnown && r.log.membership.HasVoter(id) && r.isResponsive(id) && delay <= r.node.health.delay+slowMargin
 }
 
 // isReplicating reports whether the member id holds what was committed a moment ago.
@@ -72,7 +71,6 @@ func (r *replica) isReadyToLead(id NodeID) bool {
 }
 
 func (r *replica) startHandover(successor NodeID) {
-	r.submitProposals()
 	p := &r.election.placement
 	delay, _ := r.node.getPeerDelay(successor)
 	p.successor, p.deadline = successor, r.node.tick+handoverTicks+2*convertToTicks(min(delay+r.node.health.roundTrip, maxDelay))
@@ -85,25 +83,4 @@ func (n *Node) SetPreferredLeader(group GroupID, id NodeID) {
 	if r := n.getReplica(group); r != nil {
 		r.election.preferredLeader = id
 	}
-}
-
-// StepTransfer moves the leadership of group towards successor, and reports whether successor leads.
-// The caller repeats it about once a tick.
-func (n *Node) StepTransfer(group GroupID, successor NodeID) (isDone bool, err error) {
-	r := n.getReplica(group)
-	if r == nil {
-		return false, ErrUnknownGroup
-	}
-	r.processReady()
-	switch {
-	case !r.log.membership.HasVoter(successor):
-		return false, fmt.Errorf("node %d is not a voter of group %d", successor, group)
-	case r.leader == successor:
-		return true, nil
-	case r.leader != 0 && r.leader != n.config.ID:
-		return false, NotLeaderError{r.leader}
-	case r.checkLeader() == nil && r.isReadyToLead(successor):
-		r.startHandover(successor)
-	}
-	return false, nil
 }

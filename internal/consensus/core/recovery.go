@@ -49,6 +49,8 @@ const (
 	phaseProbing recoveryPhase = iota
 	phaseCatchingUp
 	phaseRecovered
+	// phaseRebuilding waits for the snapshot of [Node.RebuildGroup].
+	phaseRebuilding
 )
 
 type recovery struct {
@@ -219,7 +221,7 @@ func (r *replica) updateRecovery() {
 
 func (r *replica) tickRecovery() {
 	switch c := &r.recovery; {
-	case c.phase == phaseRecovered || r.node.tick < c.nextTick:
+	case c.phase == phaseRecovered || c.phase == phaseRebuilding || r.node.tick < c.nextTick:
 	case c.nonce == 0:
 		r.startProbing()
 	default:
@@ -239,7 +241,7 @@ func (r *replica) admitMessage(message *pb.Message) bool {
 	if c.phase != phaseRecovered && !slices.Contains(c.contacts, message.GetFrom()) {
 		c.contacts = append(c.contacts, message.GetFrom())
 	}
-	if c.phase == phaseProbing {
+	if c.phase == phaseProbing || c.phase == phaseRebuilding {
 		return false
 	}
 	r.processReady()
@@ -265,15 +267,4 @@ func (r *replica) admitMessage(message *pb.Message) bool {
 			message.GetIndex() > r.getMatch(message.GetFrom()).Index
 	}
 	return true
-}
-
-// OverrideRecovery makes a starting replica continue with the answers that it has.
-// If this node lost data that only the missing voters hold, that data is lost for good.
-func (n *Node) OverrideRecovery(group GroupID) {
-	if r := n.getReplica(group); r != nil && r.recovery.phase != phaseRecovered {
-		r.recovery.isOverridden = true
-		if r.recovery.nonce != 0 {
-			r.evaluateRound()
-		}
-	}
 }

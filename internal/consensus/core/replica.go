@@ -35,6 +35,8 @@ type replica struct {
 	// applied is the last entry passed on as a task.
 	applied Position
 	status  Status
+	// target is the membership that this replica moves the group to while it leads. It may be zero.
+	target Membership
 
 	recovery   recovery
 	election   election
@@ -200,8 +202,7 @@ func (r *replica) publishStatus() {
 
 func (s Status) isEqual(other Status) bool {
 	return s.Term == other.Term && s.Leader == other.Leader && s.IsLeader == other.IsLeader && s.IsCaughtUp == other.IsCaughtUp &&
-		slices.Equal(s.Membership.Voters, other.Membership.Voters) && slices.Equal(s.Membership.Learners, other.Membership.Learners) &&
-		slices.Equal(s.MissingVoters, other.MissingVoters)
+		s.Membership.hasSameMembers(other.Membership) && s.Membership.Version == other.Membership.Version && slices.Equal(s.MissingVoters, other.MissingVoters)
 }
 
 // ValidateMessage refuses a message that the peer from cannot correctly have sent to the node to.

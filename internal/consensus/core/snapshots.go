@@ -1,6 +1,8 @@
 package core
 
 import (
+	"cmp"
+
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -17,6 +19,8 @@ type snapshots struct {
 	size int
 	// incoming is the snapshot that the library is being offered.
 	incoming *Snapshot
+	// rebuilt is the header under which a replica in phaseRebuilding stores its state.
+	rebuilt *SnapshotHeader
 }
 
 func (r *replica) countAppended(entries []*pb.Entry) {
@@ -55,7 +59,8 @@ func (n *Node) tickCompaction() {
 		n.disk.isCompacting, n.disk.isCheckpointDue = false, true
 	} else if next != nil && n.tick >= next.snapshots.retryTick {
 		next.snapshots.isDue, next.snapshots.isCapturing = false, true
-		n.addTask(Task{Group: next.id, Capture: &SnapshotHeader{next.applied, next.log.membership}})
+		header := cmp.Or(next.snapshots.rebuilt, &SnapshotHeader{next.applied, next.log.membership})
+		n.addTask(Task{Group: next.id, Capture: header})
 	}
 }
 
@@ -68,6 +73,8 @@ func (n *Node) FinishSnapshot(group GroupID, header SnapshotHeader, size int, is
 	r.snapshots.isCapturing = false
 	if !isStored {
 		r.snapshots.isDue, r.snapshots.retryTick = true, n.tick+snapshotRetryTicks
+	} else if rebuilt := r.snapshots.rebuilt; rebuilt != nil && rebuilt.Position == header.Position {
+		r.finishRebuild(size)
 	} else if previous := r.log.snapshot.Position.Index; header.Position.Index > previous {
 		r.log.snapshot, r.snapshots.size = header, size
 		r.log.discardThrough(max(previous, r.findDiscardableIndex()))
@@ -141,10 +148,15 @@ func (n *Node) ReceiveSnapshot(leader NodeID, group GroupID, term uint64, snapsh
 // installSnapshot replaces the log with the incoming snapshot, which the library has accepted.
 func (r *replica) installSnapshot() {
 	snapshot := r.snapshots.incoming
-	r.log = memoryLog{state: r.log.state, snapshot: snapshot.SnapshotHeader, membership: snapshot.Membership, base: snapshot.Position}
-	r.applied, r.snapshots.size = snapshot.Position, len(snapshot.Data)
-	r.durability.isDirty, r.durability.isBaseDirty = true, true
+	r.resetLog(snapshot.SnapshotHeader, len(snapshot.Data))
 	if snapshot.Position != InitialPosition {
 		r.node.addTask(Task{Group: r.id, Restore: snapshot})
 	}
+}
+
+// resetLog empties the log, which then continues after a stored snapshot of size bytes.
+func (r *replica) resetLog(header SnapshotHeader, size int) {
+	r.log = memoryLog{state: r.log.state, snapshot: header, membership: header.Membership, base: header.Position}
+	r.applied, r.snapshots.size = header.Position, size
+	r.durability.isDirty, r.durability.isBaseDirty = true, true
 }

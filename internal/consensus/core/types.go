@@ -47,7 +47,11 @@ func (p Position) IsBefore(other Position) bool {
 }
 
 // Membership lists the replicas of a group. Its slices are never modified.
-type Membership struct{ Voters, Learners []NodeID }
+type Membership struct {
+	Voters, Learners []NodeID
+	// Version is that of the target which caused the last change.
+	Version uint64
+}
 
 // HasVoter reports whether id votes.
 func (m Membership) HasVoter(id NodeID) bool { return slices.Contains(m.Voters, id) }
@@ -55,6 +59,11 @@ func (m Membership) HasVoter(id NodeID) bool { return slices.Contains(m.Voters, 
 // HasMember reports whether id is a voter or a learner.
 func (m Membership) HasMember(id NodeID) bool {
 	return m.HasVoter(id) || slices.Contains(m.Learners, id)
+}
+
+// hasSameMembers requires sorted slices.
+func (m Membership) hasSameMembers(other Membership) bool {
+	return slices.Equal(m.Voters, other.Voters) && slices.Equal(m.Learners, other.Learners)
 }
 
 func (m Membership) getQuorumSize() int { return len(m.Voters)/2 + 1 }

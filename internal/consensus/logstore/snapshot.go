@@ -11,7 +11,7 @@ import (
 
 // A snapshot file has two frames. The second is the state machine's data, and the first is unsigned varints:
 //
-//	| group | term | index | voter count | voters | learner count | learners |
+//	| group | term | index | membership version | voter count | voters | learner count | learners |
 const snapshotPrefix = "snapshot-"
 
 func getSnapshotName(group core.GroupID) string {
@@ -21,7 +21,7 @@ func getSnapshotName(group core.GroupID) string {
 // encodeSnapshotPrefix returns the bytes that precede snapshot.Data in its file.
 func encodeSnapshotPrefix(group core.GroupID, snapshot core.Snapshot) []byte {
 	buffer := append(appendFileHeader(nil, snapshotMagic), make([]byte, frameHeaderSize)...)
-	buffer = appendNumbers(buffer, uint64(group), snapshot.Position.Term, snapshot.Position.Index)
+	buffer = appendNumbers(buffer, uint64(group), snapshot.Position.Term, snapshot.Position.Index, snapshot.Membership.Version)
 	for _, nodes := range [][]core.NodeID{snapshot.Membership.Voters, snapshot.Membership.Learners} {
 		buffer = appendNumbers(appendNumbers(buffer, uint64(len(nodes))), nodes...)
 	}
@@ -45,7 +45,7 @@ func DecodeSnapshot(group core.GroupID, file []byte) (core.Snapshot, error) {
 	d := decoder{data: header}
 	storedGroup, snapshot := d.readNumber(), core.Snapshot{Data: data}
 	snapshot.Position = core.Position{Term: d.readNumber(), Index: d.readNumber()}
-	snapshot.Membership = core.Membership{Voters: d.readList(), Learners: d.readList()}
+	snapshot.Membership = core.Membership{Version: d.readNumber(), Voters: d.readList(), Learners: d.readList()}
 	if d.isMalformed || storedGroup != uint64(group) || snapshot.Position.Index == 0 || snapshot.Membership.Validate() != nil {
 		return core.Snapshot{}, fmt.Errorf("%w: snapshot header is not valid for group %d", ErrDamaged, group)
 	}

@@ -48,10 +48,9 @@ type Contents struct {
 // Open reads the store in fileSystem. If [config.BootstrapFile] exists,
 // it first creates the groups in initial, and then removes that file.
 func Open(fileSystem platform.FS, initial map[core.GroupID]core.Membership) (*Store, Contents, error) {
-	s := &Store{fileSystem: fileSystem, snapshots: map[core.GroupID]snapshotFile{}}
-	// Syncing also makes durable what an earlier process renamed just before it was killed.
-	if err := errors.Join(fileSystem.MkdirAll(directoryName), fileSystem.SyncDirectory("."), fileSystem.SyncDirectory(directoryName)); err != nil {
-		return nil, Contents{}, fmt.Errorf("create directory %s: %w", directoryName, err)
+	s, err := newStore(fileSystem)
+	if err != nil {
+		return nil, Contents{}, err
 	}
 	if err := s.bootstrapGroups(initial); err != nil {
 		return nil, Contents{}, fmt.Errorf("bootstrap Raft groups: %w", err)
@@ -61,6 +60,30 @@ func Open(fileSystem platform.FS, initial map[core.GroupID]core.Membership) (*St
 		return nil, Contents{}, err
 	}
 	return s, contents, nil
+}
+
+func newStore(fileSystem platform.FS) (*Store, error) {
+	// Syncing also makes durable what an earlier process renamed just before it was killed.
+	if err := errors.Join(fileSystem.MkdirAll(directoryName), fileSystem.SyncDirectory("."), fileSystem.SyncDirectory(directoryName)); err != nil {
+		return nil, fmt.Errorf("create directory %s: %w", directoryName, err)
+	}
+	return &Store{fileSystem: fileSystem, snapshots: map[core.GroupID]snapshotFile{}}, nil
+}
+
+// Create writes a store whose groups start from snapshots. The log comes last, so an interrupted call leaves none.
+func Create(fileSystem platform.FS, snapshots map[core.GroupID]core.Snapshot) error {
+	s, err := newStore(fileSystem)
+	if err != nil {
+		return err
+	}
+	checkpoint := core.Write{IsCheckpoint: true}
+	for _, group := range slices.Sorted(maps.Keys(snapshots)) {
+		checkpoint.Updates = append(checkpoint.Updates, core.Update{Group: group, Base: new(snapshots[group].Position)})
+		if err := s.SaveSnapshot(group, snapshots[group]); err != nil {
+			return err
+		}
+	}
+	return errors.Join(s.Write(checkpoint), s.Close())
 }
 
 func (s *Store) hasFile(name string) (bool, error) {
@@ -73,7 +96,7 @@ func (s *Store) hasFile(name string) (bool, error) {
 	return true, file.Close()
 }
 
-// bootstrapGroups writes the log last, and never touches a store that has one.
+// bootstrapGroups never touches a store that has a log.
 func (s *Store) bootstrapGroups(initial map[core.GroupID]core.Membership) error {
 	if isPermitted, err := s.hasFile(config.BootstrapFile); !isPermitted || err != nil {
 		return err
@@ -81,15 +104,11 @@ func (s *Store) bootstrapGroups(initial map[core.GroupID]core.Membership) error 
 	if hasLog, err := s.hasFile(logName); err != nil {
 		return err
 	} else if !hasLog {
-		checkpoint := core.Write{IsCheckpoint: true}
-		for _, group := range slices.Sorted(maps.Keys(initial)) {
-			checkpoint.Updates = append(checkpoint.Updates, core.Update{Group: group, Base: &core.InitialPosition})
-			header := core.SnapshotHeader{Position: core.InitialPosition, Membership: initial[group]}
-			if err := s.SaveSnapshot(group, core.Snapshot{SnapshotHeader: header}); err != nil {
-				return err
-			}
+		snapshots := map[core.GroupID]core.Snapshot{}
+		for group, membership := range initial {
+			snapshots[group] = core.Snapshot{SnapshotHeader: core.SnapshotHeader{Position: core.InitialPosition, Membership: membership}}
 		}
-		if err := errors.Join(s.Write(checkpoint), s.Close()); err != nil {
+		if err := Create(s.fileSystem, snapshots); err != nil {
 			return err
 		}
 	}
