@@ -8,21 +8,16 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
-	"runtime"
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/serinth-live/serinth/internal/config"
 	"github.com/serinth-live/serinth/internal/node/aggregator"
-	"github.com/serinth-live/serinth/internal/node/gateway"
 	"github.com/serinth-live/serinth/internal/node/hub"
 	"github.com/serinth-live/serinth/internal/platform"
 	"github.com/serinth-live/serinth/internal/sim/fault"
-	"github.com/serinth-live/serinth/internal/sim/radiolink"
 	"github.com/serinth-live/serinth/internal/sim/world"
-	"github.com/serinth-live/serinth/radio"
 )
 
 func init() {
@@ -35,9 +30,6 @@ func init() {
 			func(ctx context.Context, env *platform.Environment, _ *world.World) error {
 				return aggregator.Run(ctx, env)
 			})
-	})
-	registerCommand(func() *cobra.Command {
-		return newNodeCommand(config.RoleGateway, "Run a radio gateway", runGateway)
 	})
 }
 
@@ -118,31 +110,4 @@ func serveProfiles(address string, logger *slog.Logger) (*http.Server, error) {
 	logger.Info("serving profiles", "url", "http://"+listener.Addr().String()+"/debug/pprof/")
 	go server.Serve(listener) //nolint:errcheck // Serve returns when the caller closes the server.
 	return server, nil
-}
-
-func runGateway(ctx context.Context, env *platform.Environment, w *world.World) error {
-	if w == nil {
-		return exitError{exitCodeBadInput, errors.New("this build has only the simulated radio, which requires --sim")}
-	}
-	// A gateway's work comes in short bursts. A second thread would only be woken to find nothing to do.
-	runtime.GOMAXPROCS(1)
-	options := radiolink.Options{
-		GatewayIndex:   env.Config.Name.Index(),
-		Key:            radio.Key(env.Config.Secrets.BroadcastKey),
-		Clock:          env.Clock,
-		DownlinkKbps:   w.Scenario.Radio.DownlinkKbps,
-		UplinkChannels: w.Scenario.Radio.UplinkChannels,
-		Logger:         env.Logger,
-	}
-	for _, crowd := range w.FindCrowds(options.GatewayIndex) {
-		options.CrowdAddresses = append(options.CrowdAddresses, crowd.Address)
-	}
-	link, err := radiolink.NewRadio(options)
-	if err != nil {
-		return err
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return link.Run(ctx) })
-	group.Go(func() error { return gateway.Run(ctx, env, gateway.Options{Radio: link, Observer: link}) })
-	return group.Wait()
 }
