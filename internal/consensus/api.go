@@ -29,6 +29,7 @@ type StateMachine interface {
 // StatusObserver is optionally implemented by a [StateMachine].
 type StatusObserver interface {
 	// ObserveStatus is called for each change of [Status], in order with Apply.
+	// [Group.GetStatus] already returns the new status.
 	ObserveStatus(Status)
 }
 

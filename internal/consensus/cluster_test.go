@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"reflect"
 	"slices"
 	"sync"
 	"testing"
@@ -20,6 +21,14 @@ const testTimeout = 60 * time.Second
 type listMachine struct {
 	mutex   sync.Mutex
 	content []byte
+	t       testing.TB
+	group   *Group
+}
+
+func (m *listMachine) ObserveStatus(status Status) {
+	if published := m.group.GetStatus(); !reflect.DeepEqual(published, status) {
+		m.t.Errorf("GetStatus returns %+v while the observer is given %+v", published, status)
+	}
 }
 
 func (m *listMachine) Apply(_ uint64, data []byte) any {
@@ -81,7 +90,7 @@ func (c *testCluster) startAll() *testCluster {
 func (c *testCluster) startNode(index int) *testNode {
 	c.t.Helper()
 	env := c.nodes.NewEnvironment(getName(index))
-	options := Options{NewStateMachine: func(*Group) StateMachine { return &listMachine{} }, CompactionSize: 4 << 10}
+	options := Options{NewStateMachine: func(group *Group) StateMachine { return &listMachine{t: c.t, group: group} }, CompactionSize: 4 << 10}
 	for id := range c.groupCount {
 		options.Groups = append(options.Groups, GroupOptions{ID: GroupID(id), Membership: Membership{Voters: c.voters}, PreferredLeader: c.voters[id%len(c.voters)]})
 	}

@@ -86,10 +86,10 @@ func (g *Group) publishStatus(source *core.Status) {
 		Membership:    Membership{Voters: h.getNames(source.Membership.Voters), Learners: h.getNames(source.Membership.Learners), Version: source.Membership.Version},
 		MissingVoters: h.getNames(source.MissingVoters),
 	}
+	previous := g.status.Swap(&publishedStatus{status, make(chan struct{})})
 	if observer, isObserver := g.machine.(StatusObserver); isObserver {
 		observer.ObserveStatus(status)
 	}
-	previous := g.status.Swap(&publishedStatus{status, make(chan struct{})})
 	close(previous.changed)
 	if status.IsLeader && (!previous.IsLeader || previous.Term != status.Term) {
 		h.metrics.elections.Inc()
