@@ -12,9 +12,10 @@ import (
 	"github.com/serinth-live/serinth/internal/sim/simtest"
 )
 
-func TestOperatorCommands(t *testing.T) {
-	cluster, binary := simtest.StartCluster(t, simtest.SmallScenario), simtest.GetBinary(t)
-	runCommand := func(expectedExitCode int, expectedText, arguments string) string {
+// newCommandRunner returns a function that runs an operator command on cluster, checks it, and returns its standard output.
+func newCommandRunner(t *testing.T, cluster *simtest.Cluster) func(expectedExitCode int, expectedText, arguments string) string {
+	binary := simtest.GetBinary(t)
+	return func(expectedExitCode int, expectedText, arguments string) string {
 		t.Helper()
 		result := simtest.RunCommand(t, binary, append(strings.Fields(arguments), "--dir", cluster.Directory)...)
 		if result.ExitCode != expectedExitCode || !strings.Contains(result.Stdout+result.Stderr, expectedText) {
@@ -22,6 +23,10 @@ func TestOperatorCommands(t *testing.T) {
 		}
 		return result.Stdout
 	}
+}
+
+func TestOperatorCommands(t *testing.T) {
+	runCommand := newCommandRunner(t, simtest.StartCluster(t, simtest.SmallScenario))
 	runCommand(0, "3 gateways", "cluster status --wait 1m")
 
 	runCommand(0, "Cue 1 starts", "cue fire wave colors=#f00,#00f speed=0.5 --fade 2s --key first")

@@ -42,8 +42,15 @@ func newExportCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "export", Short: "Print every band's totals as CSV", Args: cobra.NoArgs}
 	event := addEventFlag(cmd)
 	sections := cmd.Flags().StringArray("section", nil, "export only this section; may be repeated")
-	newOperatorCommand(cmd, func(cmd *cobra.Command, api *client.Client, _ []string) (any, func(io.Writer), error) {
-		data, err := api.ExportBands(cmd.Context(), *event, *sections)
+	return newCSVCommand(cmd, func(cmd *cobra.Command, api *client.Client, _ []string) ([]byte, error) {
+		return api.ExportBands(cmd.Context(), *event, *sections)
+	})
+}
+
+// newCSVCommand is [newOperatorCommand] for a command that prints the file that export returns.
+func newCSVCommand(cmd *cobra.Command, export func(cmd *cobra.Command, api *client.Client, args []string) ([]byte, error)) *cobra.Command {
+	newOperatorCommand(cmd, func(cmd *cobra.Command, api *client.Client, args []string) (any, func(io.Writer), error) {
+		data, err := export(cmd, api, args)
 		if err == nil {
 			_, err = cmd.OutOrStdout().Write(data)
 		}
@@ -59,12 +66,14 @@ func newLeaderboardCommand() *cobra.Command {
 	limit := cmd.Flags().Int("limit", 10, "number of bands")
 	return newOperatorCommand(cmd, func(cmd *cobra.Command, api *client.Client, _ []string) (any, func(io.Writer), error) {
 		leaderboard, err := api.GetLeaderboard(cmd.Context(), *event, *limit)
-		return leaderboard, func(w io.Writer) {
-			fmt.Fprintln(w, "RANK\tSHAKES\tBAND\tSECTION\tROW\tSEAT")
-			for index, entry := range leaderboard.Entries {
-				fmt.Fprintf(w, "%d\t%d\t%d\t%s\t%s\t%s\n", index+1, entry.Shakes, entry.BandID,
-					quoteIfUnprintable(entry.Section), quoteIfUnprintable(entry.Row), quoteIfUnprintable(entry.Seat))
-			}
-		}, err
+		return leaderboard, func(w io.Writer) { printLeaders(w, leaderboard.Entries) }, err
 	})
+}
+
+func printLeaders(w io.Writer, entries []client.LeaderboardEntry) {
+	fmt.Fprintln(w, "RANK\tSHAKES\tBAND\tSECTION\tROW\tSEAT")
+	for index, entry := range entries {
+		fmt.Fprintf(w, "%d\t%d\t%d\t%s\t%s\t%s\n", index+1, entry.Shakes, entry.BandID,
+			quoteIfUnprintable(entry.Section), quoteIfUnprintable(entry.Row), quoteIfUnprintable(entry.Seat))
+	}
 }

@@ -111,12 +111,16 @@ func (o totalsOperations) getLeaderboard(ctx context.Context, input *leaderboard
 		return nil, err
 	}
 	bands, err := o.reader.ReadLeaderboard(ctx, event, input.Limit)
+	return NewResponse(client.Leaderboard{Event: event, Entries: describeLeaders(bands, loaded)}), err
+}
+
+func describeLeaders(bands []totals.Band, loaded *control.LoadedVenue) []client.LeaderboardEntry {
 	entries := make([]client.LeaderboardEntry, len(bands))
 	for index, band := range bands {
 		described := describeBand(band, loaded)
 		entries[index] = client.LeaderboardEntry{BandID: band.BandID, Section: band.Section, Row: described.Row, Seat: described.Seat, Shakes: band.Shakes}
 	}
-	return NewResponse(client.Leaderboard{Event: event, Entries: entries}), err
+	return entries
 }
 
 func (o totalsOperations) getBand(ctx context.Context, input *bandInput) (*Response[client.Band], error) {

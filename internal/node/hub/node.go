@@ -13,6 +13,7 @@ import (
 	"github.com/serinth-live/serinth/internal/downlink/show"
 	"github.com/serinth-live/serinth/internal/platform"
 	"github.com/serinth-live/serinth/internal/transport"
+	"github.com/serinth-live/serinth/internal/uplink/contest"
 	"github.com/serinth-live/serinth/internal/uplink/totals"
 	"github.com/serinth-live/serinth/internal/venueclock"
 )
@@ -26,6 +27,7 @@ type node struct {
 	playback  *show.Playback
 	renderers render.Cache
 	totals    *totals.Client
+	contests  *contest.Service
 	api       *api.Server
 	// group is the control log. It is set after the services' constructors have run.
 	group *consensus.Group
@@ -85,6 +87,10 @@ func newNode(env *platform.Environment) (*node, error) {
 	n.api.AddCueOperations(n.playback)
 	n.api.AddFrameOperations(n.playback, &n.renderers, clock)
 	n.api.AddTotalsOperations(n.totals)
+	n.contests = contest.NewService(machine, n.totals, clock.Read, env.Logger)
+	n.api.AddEventOperations(n.totals)
+	n.api.AddContestOperations(n.contests)
+	n.addLeaderWorker("contests", n.contests.SyncShards)
 
 	n.addWorker("transport", endpoint.Serve)
 	n.addWorker("control", machine.Run)

@@ -33,6 +33,8 @@ type Contest struct {
 	// The window is the frames from StartFrame up to, but not including, EndFrame.
 	// A later command for the same contest can only lower EndFrame.
 	StartFrame, EndFrame uint32
+	// SettleFrameCount is how long after EndFrame a report may be sent and still score. It makes the result final.
+	SettleFrameCount uint32
 }
 
 // ContestCounts are the sums of a contest, or of one section in it.
@@ -41,7 +43,7 @@ type ContestCounts struct {
 	Shakes uint64   `json:"shakes"`
 	// ExcludedShakes came from bands that were not worn, or at an impossible rate.
 	ExcludedShakes uint64 `json:"excluded_shakes"`
-	// Participants is the number of bands that have scored.
+	// Participants is the number of bands that were worn during the window, whether or not they shook.
 	Participants uint64 `json:"participants"`
 }
 
@@ -56,15 +58,18 @@ func (c *ContestCounts) Add(other ContestCounts) {
 type contestState struct {
 	Contest
 	// Scores is indexed like the event's bands, and Sections like the section table. Both may be shorter.
-	// At MaxShakesPerSecond no score reaches 32 bits within the range of frame numbers.
+	// A participant's element of Scores is its score plus one. At MaxShakesPerSecond no score reaches 32 bits within the range of frame numbers.
 	Scores   []uint32
 	Sections []ContestCounts
 }
 
 func (s *State) applyContest(contest *Contest) error {
+	if s.isClosed(contest.Event) {
+		return nil // No report can score in it any more.
+	}
 	event := s.openEvent(contest.Event)
 	if event == nil {
-		return fmt.Errorf("event %d does not accept contests", contest.Event)
+		return fmt.Errorf("contest is in event %d, but the current event is %d", contest.Event, s.currentEvent)
 	}
 	if known := event.findContest(contest.ID); known != nil {
 		known.EndFrame = min(known.EndFrame, contest.EndFrame)
@@ -91,30 +96,30 @@ func (e *eventState) scoreShakes(index int32, previous, current Telemetry, incre
 	}
 	end := uint64(current.Frame)
 	start := min(uint64(previous.Frame), end-1)
-	isValid := previous.IsWorn && current.IsWorn && increase <= getMaxShakes(end-start)
+	isWorn, isPossible := previous.IsWorn && current.IsWorn, increase <= getMaxShakes(end-start)
 	// Rounding the cumulative share makes adjacent contests divide the increase exactly.
 	getShareUntil := func(frame uint32) uint64 {
 		return increase * (min(max(uint64(frame), start), end) - start) / (end - start)
 	}
 	for position := range e.contests {
 		contest := &e.contests[position]
-		if uint64(contest.EndFrame) <= start || contest.EndFrame <= contest.StartFrame {
+		overlapEnd := min(end, uint64(contest.EndFrame))
+		if overlapEnd <= max(start, uint64(contest.StartFrame)) || end > uint64(contest.EndFrame)+uint64(contest.SettleFrameCount) {
 			continue
+		}
+		section, score := extendTo(&contest.Sections, e.bands[index].section), extendTo(&contest.Scores, index)
+		if isWorn && *score == 0 {
+			section.Participants++
+			*score = 1
 		}
 		share := getShareUntil(contest.EndFrame) - getShareUntil(contest.StartFrame)
-		if share == 0 {
-			continue
-		}
-		section := extendTo(&contest.Sections, e.bands[index].section)
-		score := extendTo(&contest.Scores, index)
-		// The second limit stops a faulty band that reports the same period again and again.
-		if !isValid || uint64(*score)+share > getMaxShakes(min(end, uint64(contest.EndFrame))-uint64(contest.StartFrame)) {
+		// The limit on the whole score stops a faulty band that reports the same period again and again.
+		if isWorn && isPossible && uint64(*score-1)+share <= getMaxShakes(overlapEnd-uint64(contest.StartFrame)) {
+			section.Shakes += share
+			*score += uint32(share)
+		} else {
 			section.ExcludedShakes += share
-			continue
 		}
-		section.Participants += countIf(*score == 0)
-		section.Shakes += share
-		*score += uint32(share)
 	}
 }
 
@@ -151,8 +156,8 @@ func (s *State) GetContestResult(eventNumber, contestID uint32, limit int) (resu
 	}
 	best := topRanks{limit: limit}
 	for index, score := range contest.Scores {
-		if best.mayInclude(uint64(score)) {
-			best.add(rank{uint64(score), event.bands[index].id, int32(index)})
+		if shakes := uint64(max(score, 1) - 1); best.mayInclude(shakes) {
+			best.add(rank{shakes, event.bands[index].id, int32(index)})
 		}
 	}
 	for _, rank := range best.getSorted() {

@@ -15,7 +15,7 @@ func newTimedReport(bandID, sequence, frame, shakes uint32) radio.Report {
 
 func setContest(t *testing.T, state *State, contestID, startFrame, endFrame uint32) {
 	t.Helper()
-	mustApplyCommand(t, state, FirstEvent, Command{Contest: &Contest{contestID, FirstEvent, startFrame, endFrame}})
+	mustApplyCommand(t, state, FirstEvent, Command{Contest: &Contest{contestID, FirstEvent, startFrame, endFrame, 300}})
 }
 
 func getContest(t *testing.T, state *State, contestID uint32, limit int) (sums ContestCounts, leaders []Band) {
@@ -38,34 +38,50 @@ func TestContestGetsItsShareOfEachIncrease(t *testing.T) {
 		reports          []radio.Report
 		shakes, excluded uint64
 	}{
-		"inside":                     {[]radio.Report{at(1, 1000, 100), at(2, 1090, 130)}, 30, 0},
-		"before and after":           {[]radio.Report{at(1, 900, 0), at(2, 1000, 30), at(3, 1300, 30), at(4, 1390, 60)}, 0, 0},
-		"across the start":           {[]radio.Report{at(1, 940, 0), at(2, 1030, 30)}, 10, 0},
-		"across the end":             {[]radio.Report{at(1, 1240, 0), at(2, 1330, 30)}, 20, 0},
-		"saved up in a dead zone":    {[]radio.Report{at(1, 100, 0), at(12, 1100, 400)}, 40, 0},
-		"duplicated and reordered":   {[]radio.Report{at(1, 1000, 0), at(3, 1180, 60), at(2, 1090, 30), at(3, 1180, 60)}, 60, 0},
-		"first report of the event":  {[]radio.Report{at(9, 1100, 400)}, 0, 0},
-		"band without a clock":       {[]radio.Report{at(1, 1000, 0), at(2, 0, 10), at(3, 1180, 20), at(4, 1270, 25)}, 5, 0},
-		"reboot":                     {[]radio.Report{at(1, 1000, 500), rebooted}, 8, 0},
-		"taken off and put on again": {[]radio.Report{at(1, 1000, 0), unworn, at(3, 1180, 50), at(4, 1270, 55)}, 5, 50},
-		"highest possible rate":      {[]radio.Report{at(1, 1000, 0), at(2, 1090, 46)}, 46, 0},
-		"impossible rate":            {[]radio.Report{at(1, 1000, 0), at(2, 1090, 47)}, 0, 47},
-		"same period twice":          {[]radio.Report{at(1, 1000, 0), at(2, 1090, 40), at(3, 1000, 40), at(4, 1090, 80)}, 40, 40},
-		"clock stepped back":         {[]radio.Report{at(1, 1200, 0), at(2, 1100, 1000)}, 0, 1000},
+		"inside":                         {[]radio.Report{at(1, 1000, 100), at(2, 1090, 130)}, 30, 0},
+		"before and after":               {[]radio.Report{at(1, 900, 0), at(2, 1000, 30), at(3, 1300, 30), at(4, 1390, 60)}, 0, 0},
+		"sent after the result is final": {[]radio.Report{at(1, 1240, 0), at(2, 1601, 30)}, 0, 0},
+		"across the start":               {[]radio.Report{at(1, 940, 0), at(2, 1030, 30)}, 10, 0},
+		"across the end":                 {[]radio.Report{at(1, 1240, 0), at(2, 1330, 30)}, 20, 0},
+		"saved up in a dead zone":        {[]radio.Report{at(1, 100, 0), at(12, 1100, 400)}, 40, 0},
+		"duplicated and reordered":       {[]radio.Report{at(1, 1000, 0), at(3, 1180, 60), at(2, 1090, 30), at(3, 1180, 60)}, 60, 0},
+		"first report of the event":      {[]radio.Report{at(9, 1100, 400)}, 0, 0},
+		"band without a clock":           {[]radio.Report{at(1, 1000, 0), at(2, 0, 10), at(3, 1180, 20), at(4, 1270, 25)}, 5, 0},
+		"reboot":                         {[]radio.Report{at(1, 1000, 500), rebooted}, 8, 0},
+		"taken off and put on again":     {[]radio.Report{at(1, 1000, 0), unworn, at(3, 1180, 50), at(4, 1270, 55)}, 5, 50},
+		"highest possible rate":          {[]radio.Report{at(1, 1000, 0), at(2, 1090, 46)}, 46, 0},
+		"impossible rate":                {[]radio.Report{at(1, 1000, 0), at(2, 1090, 47)}, 0, 47},
+		"same period twice":              {[]radio.Report{at(1, 1000, 0), at(2, 1090, 40), at(3, 1000, 40), at(4, 1090, 80)}, 40, 40},
+		"clock stepped back":             {[]radio.Report{at(1, 1200, 0), at(2, 1100, 1000)}, 0, 1000},
 	} {
 		t.Run(name, func(t *testing.T) {
 			state, withoutContest := NewState(), NewState()
 			setContest(t, state, 1, 1000, 1300)
 			applyReports(t, state, test.reports...)
 			applyReports(t, withoutContest, test.reports...)
-			expected := ContestCounts{Shakes: test.shakes, ExcludedShakes: test.excluded, Participants: min(test.shakes, 1)}
-			if sums, leaders := getContest(t, state, 1, 5); sums != expected || len(leaders) != int(expected.Participants) {
-				t.Errorf("contest has %+v and leaders %+v, expected %+v", sums, leaders, expected)
+			sums, leaders := getContest(t, state, 1, 5)
+			if sums.Shakes != test.shakes || sums.ExcludedShakes != test.excluded || len(leaders) != int(min(test.shakes, 1)) {
+				t.Errorf("contest has %+v and leaders %+v, expected %d shakes and %d excluded", sums, leaders, test.shakes, test.excluded)
 			}
 			if state.GetSummary(FirstEvent).Counts != withoutContest.GetSummary(FirstEvent).Counts {
 				t.Error("the contest changed the totals")
 			}
 		})
+	}
+}
+
+func TestParticipantsAreTheBandsWornDuringTheWindow(t *testing.T) {
+	state := NewState()
+	setContest(t, state, 1, 1000, 1300)
+	for sequence := uint32(1); sequence <= 3; sequence++ {
+		frame := 1000 + 90*sequence
+		unworn := newTimedReport(3, sequence, frame, 0)
+		unworn.IsWorn = false
+		shaking, still, absent := newTimedReport(1, sequence, frame, sequence), newTimedReport(2, sequence, frame, 0), newTimedReport(4, sequence, frame-500, sequence)
+		applyReports(t, state, shaking, still, unworn, absent)
+	}
+	if sums, leaders := getContest(t, state, 1, 5); sums != (ContestCounts{Shakes: 2, Participants: 2}) || len(leaders) != 1 || leaders[0].Shakes != 2 {
+		t.Errorf("contest has %+v and leaders %+v", sums, leaders)
 	}
 }
 

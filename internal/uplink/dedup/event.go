@@ -126,7 +126,7 @@ func (e *eventState) applyReport(report *radio.RawReport, bandSections map[uint3
 	if boot == &band.newestBoot && sequence == boot.highestSequence {
 		previous := band.telemetry
 		e.updateTelemetry(band, report)
-		if len(e.contests) > 0 && shakes > 0 {
+		if len(e.contests) > 0 {
 			e.scoreShakes(index, previous, band.telemetry, shakes)
 		}
 	}

@@ -11,8 +11,8 @@ import (
 // Contest is a window of venue time in which shakes are scored.
 type Contest = dedup.Contest
 
-// AllParticipants is the limit with which [Client.ReadContest] returns every band that has scored.
-const AllParticipants = math.MaxInt32
+// AllLeaders is the limit with which [Client.ReadContest] returns every band that has scored.
+const AllLeaders = math.MaxInt32
 
 // ContestResult is the standing of one contest over all shards.
 type ContestResult struct {

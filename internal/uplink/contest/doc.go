@@ -1,0 +1,6 @@
+// Package contest runs shake contests on the hubs.
+//
+// The control log decides each contest's window, so every hub and operator sees the same one. The log's leader
+// copies the windows to the shards, which score reports as they count them (see [dedup.Contest]).
+// A window opens and closes [Lead] after its command, so that the shards have it before the first report that it affects.
+package contest
