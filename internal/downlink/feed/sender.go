@@ -25,9 +25,10 @@ type messageWriter interface {
 
 // sender decides what one subscriber is sent next. It performs no I/O and reads no clock.
 type sender struct {
-	gateway  int
-	program  *Program
-	schedule Schedule
+	gateway   int
+	addresses *AddressBook
+	program   *Program
+	schedule  Schedule
 	// sent is indexed by frame number.
 	sent [MaxBufferedFrameCount]FrameHeader
 	// newest is the header of the highest frame sent.
@@ -74,6 +75,7 @@ func (s *sender) writeFrames(writer messageWriter, program scheduledProgram, epo
 			writer.Write(kindSchedule, s.message)
 		}
 		s.message = encoder.appendFrame(s.message[:0], s.gateway, header, scene, &s.buffers)
+		s.message = encoder.appendAddresses(s.message, s.gateway, frame, s.addresses, &s.buffers)
 		writer.Write(kindFrame, s.message)
 		*sent = header
 		result.frameCount++

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -31,6 +32,7 @@ type Clock interface {
 type Server struct {
 	clock     Clock
 	agreement *agreement
+	addresses atomic.Pointer[AddressBook]
 
 	subscribers                  prometheus.Gauge
 	frames, bytes, expiredFrames prometheus.Counter
@@ -60,6 +62,9 @@ func (s *Server) SetProgram(ctx context.Context, program *Program) {
 	s.agreement.setProgram(ctx, program)
 }
 
+// SetAddresses replaces the address assignments that are broadcast with the frames not yet sent.
+func (s *Server) SetAddresses(book *AddressBook) { s.addresses.Store(book) }
+
 func (s *Server) serveSubscriber(ctx context.Context, conn *transport.Conn) error {
 	s.subscribers.Inc()
 	defer s.subscribers.Dec()
@@ -71,6 +76,7 @@ func (s *Server) serveSubscriber(ctx context.Context, conn *transport.Conn) erro
 		program, changed := s.agreement.program.Watch()
 		startedAt, result := time.Now(), sendResult{delay: clockPollInterval}
 		if reading := s.clock.Read(); reading.IsSynchronized && program.Program != nil {
+			subscriber.addresses = s.addresses.Load()
 			result = subscriber.writeFrames(conn, program, reading.Epoch, reading.Time)
 		}
 		timer.Reset(result.delay - time.Since(startedAt))

@@ -2,6 +2,7 @@ package playout
 
 import (
 	"context"
+	"iter"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -85,6 +86,23 @@ func (s *Service) Run(ctx context.Context) error {
 		case <-timelineChanged:
 		}
 	}
+}
+
+// SetPendingAddresses replaces the address assignments that gateways broadcast. pending yields each,
+// newest first, with the index of the seat near which its band is, or a negative one if that is unknown.
+func (s *Service) SetPendingAddresses(pending iter.Seq2[radio.Assignment, int32]) {
+	loaded := s.machine.LoadedVenue.Get()
+	s.server.SetAddresses(feed.NewAddressBook(func(yield func(radio.Assignment, int) bool) {
+		for assignment, seat := range pending {
+			tile := feed.AnyTile
+			if loaded != nil && seat >= 0 && int(seat) < len(loaded.Venue.Seats) {
+				tile = int(loaded.Tiling.GetAddress(seat).Tile)
+			}
+			if !yield(assignment, tile) {
+				return
+			}
+		}
+	}))
 }
 
 // GetProblems says why this hub does not feed gateways from the current venue. It is empty if it does.
