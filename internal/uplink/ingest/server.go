@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 	"math/bits"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -22,6 +24,8 @@ const (
 	creditBudget = 1 << 20
 	// maxCredit keeps one gateway from filling a shard's filter.
 	maxCredit = dedup.MaxPendingCount / 2
+	// routeReviewInterval bounds the effect of a missed notification: a gateway sends nothing to a shard without a route.
+	routeReviewInterval = 250 * time.Millisecond
 )
 
 // Server accepts the gateways' batches on one aggregator.
@@ -31,8 +35,8 @@ type Server struct {
 	committer *committer
 	metrics   metrics
 
-	// credit is each gateway's equal share of creditBudget.
-	credit atomic.Int64
+	// routes is set before the first session starts. Its credit is each gateway's equal share of creditBudget.
+	routes atomic.Pointer[Routes]
 
 	mutex    sync.Mutex
 	sessions map[config.Name]*session
@@ -74,16 +78,18 @@ func NewServer(env *platform.Environment, endpoint *transport.Endpoint, replicas
 
 // Run announces every change of leadership to the gateways until ctx ends, and then returns nil.
 func (s *Server) Run(ctx context.Context) error {
+	ticker := time.NewTicker(routeReviewInterval)
+	defer ticker.Stop()
 	for {
 		changed := s.replicas.StatusChanged()
 		s.mutex.Lock()
-		s.updateRoundSize()
-		s.announceRoutes()
+		s.updateRoutes()
 		s.mutex.Unlock()
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-changed:
+		case <-ticker.C:
 		}
 	}
 }
@@ -95,21 +101,21 @@ func (s *Server) GetGatewayCount() int {
 	return len(s.sessions)
 }
 
-// announceRoutes requires the mutex.
-func (s *Server) announceRoutes() {
-	for _, session := range s.sessions {
-		session.requestRoutes()
-	}
-}
-
-func (s *Server) getRoutes() Routes {
-	routes := Routes{Credit: int(s.credit.Load())}
+// updateRoutes announces the routes if they have changed. It requires the mutex.
+func (s *Server) updateRoutes() {
+	// Credit is a power of two, so that few connections cause an announcement to all.
+	routes := Routes{Credit: min(max(creditBudget>>bits.Len(uint(len(s.sessions))), MaxBatchSize), maxCredit)}
 	for _, replica := range s.replicas.GetReplicas() {
 		if status := replica.GetStatus(); status.IsLeader {
 			routes.LedShards = append(routes.LedShards, LedShard{replica.GetShard(), status.Term})
 		}
 	}
-	return routes
+	s.committer.roundSize.Store(int64(len(s.sessions) * len(routes.LedShards)))
+	if previous := s.routes.Swap(&routes); previous == nil || previous.Credit != routes.Credit || !slices.Equal(previous.LedShards, routes.LedShards) {
+		for _, session := range s.sessions {
+			session.requestRoutes()
+		}
+	}
 }
 
 // addSession ends any earlier session of the gateway, so that more connections do not give more credit.
@@ -120,8 +126,7 @@ func (s *Server) addSession(gateway config.Name, added *session) {
 		previous.conn.Close()
 	}
 	s.sessions[gateway] = added
-	s.updateCredit()
-	s.updateRoundSize()
+	s.updateRoutes()
 	added.requestRoutes()
 }
 
@@ -130,21 +135,7 @@ func (s *Server) removeSession(gateway config.Name, removed *session) {
 	defer s.mutex.Unlock()
 	if s.sessions[gateway] == removed {
 		delete(s.sessions, gateway)
-		s.updateCredit()
-		s.updateRoundSize()
-	}
-}
-
-// updateRoundSize requires the mutex.
-func (s *Server) updateRoundSize() {
-	s.committer.roundSize.Store(int64(len(s.sessions) * len(s.getRoutes().LedShards)))
-}
-
-// updateCredit requires the mutex. Credit is a power of two, so that few connections cause an announcement to all.
-func (s *Server) updateCredit() {
-	share := creditBudget >> bits.Len(uint(len(s.sessions)))
-	if credit := int64(min(max(share, MaxBatchSize), maxCredit)); s.credit.Swap(credit) != credit {
-		s.announceRoutes()
+		s.updateRoutes()
 	}
 }
 

@@ -82,7 +82,7 @@ func (s *session) handleBatch(batch Batch) error {
 	s.server.metrics.batches.Inc()
 	s.server.metrics.copies.Add(float64(copyCount))
 	cost := int64(GetBatchCost(copyCount))
-	if s.usedCredit.Load()+cost > s.server.credit.Load() {
+	if s.usedCredit.Load()+cost > int64(s.server.routes.Load().Credit) {
 		// Answering from this goroutine stops reading from a gateway that does not read.
 		s.writeVerdicts(nil, batch.ID, []VerdictRun{{dedup.VerdictRetryLater, copyCount}})
 		return s.conn.Flush()
@@ -124,7 +124,7 @@ func (s *session) writeMessages(ctx context.Context) error {
 		case <-s.hasWork:
 		}
 		if s.needsRoutes.Swap(false) {
-			s.conn.Write(KindRoutes, AppendRoutes(buffer[:0], s.server.getRoutes()))
+			s.conn.Write(KindRoutes, AppendRoutes(buffer[:0], *s.server.routes.Load()))
 		}
 		s.mutex.Lock()
 		requests, s.answered = s.answered, requests[:0]
