@@ -3,11 +3,14 @@ package hub
 import (
 	"cmp"
 	"context"
+	"errors"
 	"reflect"
 	"slices"
 	"time"
 
+	"github.com/serinth-live/serinth/internal/control"
 	"github.com/serinth-live/serinth/internal/downlink/show"
+	"github.com/serinth-live/serinth/internal/uplink/contest"
 	"github.com/serinth-live/serinth/internal/uplink/totals"
 	"github.com/serinth-live/serinth/radio"
 )
@@ -61,11 +64,27 @@ func (n *node) readStandings(ctx context.Context) (standings show.Standings, err
 	return standings, err
 }
 
+// winnerCandidateCount lets bands without a seat, such as the crew's, lead without hiding the winning seat.
+const winnerCandidateCount = 100
+
 // findWinner returns the band and the section that the winner effect lights, or zero values while there are none.
+// They lead the current event's last contest or, if it has had none, the event's totals.
 func (n *node) findWinner(ctx context.Context, leadingSections []string) (bandID uint32, section string, err error) {
-	leaders, err := n.totals.ReadLeaderboard(ctx, 0, 1)
-	if err != nil || len(leaders) == 0 || len(leadingSections) == 0 {
+	standing, err := n.contests.ReadStanding(ctx, contest.Latest, winnerCandidateCount)
+	leaders := standing.Leaders
+	if errors.Is(err, control.ErrNotFound) {
+		leaders, err = n.totals.ReadLeaderboard(ctx, 0, winnerCandidateCount)
+	} else {
+		leadingSections = nil
+		for _, candidate := range standing.Sections {
+			if candidate.Shakes > 0 && candidate.Section != totals.UnboundSection {
+				leadingSections = append(leadingSections, candidate.Section)
+			}
+		}
+	}
+	winner := slices.IndexFunc(leaders, func(band totals.Band) bool { return band.Section != totals.UnboundSection })
+	if err != nil || winner < 0 || len(leadingSections) == 0 {
 		return 0, "", err
 	}
-	return leaders[0].BandID, leadingSections[0], nil
+	return leaders[winner].BandID, leadingSections[0], nil
 }
