@@ -75,12 +75,13 @@ type Client struct {
 // NewClient returns a client of the shards that getView lists.
 func NewClient(endpoint *transport.Endpoint, getView func() *control.View) *Client {
 	c := &Client{getView: getView, routes: map[int]shardRoute{}}
+	pool := &streamPool{endpoint: endpoint, idle: map[config.Member][]*transport.Conn{}}
 	c.call = func(ctx context.Context, aggregator config.Name, requests []shardRequest) ([]shardReply, error) {
 		member, exists := getView().GetMember(aggregator)
 		if !exists {
 			return nil, fmt.Errorf("%s is not a member of the cluster", aggregator)
 		}
-		return transport.Call[[]shardReply](ctx, endpoint, member, method, requests)
+		return pool.call(ctx, member, requests)
 	}
 	c.totalsReads, c.leaderboardReads, c.contestReads = newReadSharer(c.fetchTotals), newReadSharer(c.fetchLeaderboard), newReadSharer(c.fetchContest)
 	return c

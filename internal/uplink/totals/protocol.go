@@ -1,12 +1,46 @@
 package totals
 
 import (
+	"fmt"
+	"math"
+
+	"github.com/fxamacker/cbor/v2"
+
 	"github.com/serinth-live/serinth/internal/config"
+	"github.com/serinth-live/serinth/internal/transport"
 	"github.com/serinth-live/serinth/internal/uplink/dedup"
 )
 
-// method is the one call from a hub to an aggregator: a list of shardRequest, answered by a shardReply for each.
-const method = "totals.request"
+// On a stream, the hub sends the CBOR encoding of a list of shardRequest, and waits for a shardReply for each.
+// That costs a seventh of a [transport.Call], which matters at a hundred reads a second.
+const (
+	service  = "totals"
+	kindCBOR = 1
+	// maxMessageSize holds the export of six million bands in one shard.
+	maxMessageSize = 256 << 20
+)
+
+// decoding lifts the element limits, since maxMessageSize already bounds a message. Its options are valid constants.
+var decoding, _ = cbor.DecOptions{MaxArrayElements: math.MaxInt32}.DecMode()
+
+func sendValue(conn *transport.Conn, value any) error {
+	payload, err := cbor.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return conn.Send(kindCBOR, payload)
+}
+
+func receiveValue(conn *transport.Conn, value any) error {
+	conn.SetMaxMessageSize(maxMessageSize)
+	kind, payload, err := conn.Receive()
+	if err != nil {
+		return err
+	} else if kind != kindCBOR {
+		return fmt.Errorf("totals stream has a message of unknown kind %d", kind)
+	}
+	return decoding.Unmarshal(payload, value)
+}
 
 type operation uint8
 

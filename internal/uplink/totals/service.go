@@ -14,18 +14,25 @@ import (
 
 // Serve makes an aggregator answer the requests of [Client].
 func Serve(endpoint *transport.Endpoint, replicas *replica.Set) {
-	transport.HandleCall(endpoint, method, []config.Role{config.RoleHub},
-		func(ctx context.Context, _ config.Name, requests []shardRequest) ([]shardReply, error) {
-			if len(requests) > replicas.GetShardCount() {
-				return nil, fmt.Errorf("call has %d requests for %d shards", len(requests), replicas.GetShardCount())
+	endpoint.HandleStream(service, []config.Role{config.RoleHub}, func(ctx context.Context, conn *transport.Conn) error {
+		for {
+			var requests []shardRequest
+			if err := receiveValue(conn, &requests); err != nil {
+				return err
+			} else if len(requests) > replicas.GetShardCount() {
+				return fmt.Errorf("message has %d requests for %d shards", len(requests), replicas.GetShardCount())
 			}
-			ctx, cancel := context.WithTimeout(ctx, bulkSchedule.timeout)
-			defer cancel()
-			return answerRequests(ctx, replicas, requests), nil
-		})
+			if err := sendValue(conn, answerRequests(ctx, replicas, requests)); err != nil {
+				return err
+			}
+		}
+	})
 }
 
 func answerRequests(ctx context.Context, replicas *replica.Set, requests []shardRequest) []shardReply {
+	// A hub that has given up is not noticed before the reply. One that has not asks again.
+	ctx, cancel := context.WithTimeout(ctx, readSchedule.timeout)
+	defer cancel()
 	targets := make([]*replica.Replica, len(requests))
 	var readTargets []*replica.Replica
 	for index, request := range requests {
