@@ -16,7 +16,7 @@ import (
 
 var (
 	smallLayout    = venue.Layout{Shape: venue.ShapeBowl, DiameterM: 120, SeatCount: 3000, GatewayCount: 4}
-	festivalLayout = venue.Layout{Shape: venue.ShapeField, DiameterM: 980, SeatCount: 1_000_000, GatewayCount: 640}
+	festivalLayout = venue.Layout{Shape: venue.ShapeIrregular, DiameterM: 1400, SeatCount: 1_000_000, GatewayCount: 640}
 )
 
 func newInput(t testing.TB, layout venue.Layout) Input {

@@ -1,0 +1,58 @@
+package feed
+
+import (
+	"testing"
+
+	"github.com/serinth-live/serinth/internal/downlink/plan"
+	"github.com/serinth-live/serinth/internal/downlink/render"
+	"github.com/serinth-live/serinth/internal/downlink/show"
+	"github.com/serinth-live/serinth/internal/venue"
+)
+
+// BenchmarkHubFrame measures one frame of noise for the gateways of one hub, without the sockets.
+func BenchmarkHubFrame(b *testing.B) {
+	for _, test := range []struct {
+		name     string
+		layout   venue.Layout
+		hubCount int
+	}{
+		{"arena", venue.ArenaLayout, 3},
+		{"festival", venue.Layout{Shape: venue.ShapeIrregular, DiameterM: 1400, SeatCount: 1_000_000, GatewayCount: 640}, 12},
+	} {
+		b.Run(test.name, func(b *testing.B) {
+			v, err := venue.Generate(test.layout)
+			if err != nil {
+				b.Fatal(err)
+			}
+			input := plan.Input{Venue: v, Tiling: venue.NewTiling(v), Model: venue.DefaultRadioModel}
+			p, err := plan.Compute(b.Context(), input)
+			if err != nil {
+				b.Fatal(err)
+			}
+			encoder, _ := NewEncoder(p, 1, input.Tiling, testKey)
+			cue := show.CueRequest{Layer: show.Layer{Effect: "noise"}}
+			timeline := new(show.Timeline).WithCue(show.Stamp{Revision: 1}, show.ActiveCue{ID: 1, Look: cue.GetLook()}, 0)
+			renderer, s, header := render.New(v), &sender{}, FrameHeader{Epoch: testEpoch, Number: 100}
+			b.ReportAllocs()
+			for b.Loop() {
+				header.Number++
+				scene, err := renderer.Prepare(timeline, header.Number)
+				if err != nil {
+					b.Fatal(err)
+				}
+				for gateway, schedule := range p.Schedules {
+					if int(schedule.Region)*test.hubCount>>16 < feedCount {
+						s.message = encoder.appendFrame(s.message[:0], gateway, header, scene, &s.buffers)
+					}
+				}
+			}
+			renderedCount := 0
+			for i := range encoder.caches {
+				if frames := encoder.caches[i].frames; frames != nil {
+					renderedCount += len(frames[header.Number%cachedFrameCount].packets)
+				}
+			}
+			b.ReportMetric(float64(renderedCount)/float64(p.TileCount), "share-of-tiles")
+		})
+	}
+}
