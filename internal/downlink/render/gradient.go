@@ -39,7 +39,7 @@ func newRainbow(g *geometry, params *show.Params) effect {
 }
 
 // newMovingGradient moves a periodic gradient across the venue. One cycle is gradientSize steps.
-func newMovingGradient(g *geometry, params *show.Params, gradient []color, defaultSpeed float64, defaultRepeat int) effect {
+func newMovingGradient(g *geometry, params *show.Params, gradient []color, defaultSpeed, defaultRepeat float64) effect {
 	along, isReversed := g.getMotion(params.Direction)
 	speed := parseRate(params, defaultSpeed)
 	repeat := uint32(getOrDefault(params.Repeat, defaultRepeat))

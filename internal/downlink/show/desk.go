@@ -68,8 +68,15 @@ func (s State) LoadShow(show Show, _ Stamp) (State, Status, error) {
 		if _, isAutomatic := show.Cues[current].GetWait(); !isAutomatic || s.Position.Next == "" {
 			s.Position.Wait = nil
 		}
-	case show.Name == previous.Name && s.Position.Current != "" && s.findNext() >= 0: // The current cue was deleted.
-		s.Position = Position{Current: s.Position.Current, Next: s.Position.Next}
+	case show.Name == previous.Name && s.Position.Current != "": // The current cue was deleted.
+		next := previous.FindCue(s.Position.Next)
+		for next >= 0 && next < len(previous.Cues) && show.FindCue(previous.Cues[next].Number) < 0 {
+			next++
+		}
+		s.Position = Position{Current: s.Position.Current}
+		if next >= 0 && next < len(previous.Cues) {
+			s.Position.Next = previous.Cues[next].Number
+		}
 	default:
 		s.Position = Position{Next: show.Cues[0].Number}
 	}
@@ -217,7 +224,9 @@ func (s State) fireListedCue(index int, look *Look, fade Seconds, elapsedFrameCo
 	position.Current, position.Next = listed.Number, s.getNumber(s.Show.findNext(index))
 	position.IsTracking, position.IsStopped, position.Wait = true, false, nil
 	if wait, isAutomatic := listed.GetWait(); isAutomatic && position.Next != "" {
-		position.Wait = &Ramp{StartFrame: cue.StartFrame - min(cue.StartFrame, elapsedFrameCount), FrameCount: wait.GetFrameCount()}
+		dueFrame := max(cue.StartFrame+wait.GetFrameCount(), elapsedFrameCount) - elapsedFrameCount
+		startFrame := min(cue.StartFrame, dueFrame)
+		position.Wait = &Ramp{StartFrame: startFrame, FrameCount: dueFrame - startFrame}
 	}
 	return s, s.GetStatus(), nil
 }

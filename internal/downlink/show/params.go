@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"unicode/utf8"
 
@@ -30,7 +31,7 @@ type Params struct {
 	Speed      *float64  `json:"speed,omitempty" yaml:"speed,omitempty" doc:"Cycles a second; for text, characters a second."`
 	Tempo      *float64  `json:"tempo,omitempty" yaml:"tempo,omitempty" doc:"Cycles a minute, instead of speed."`
 	Direction  Direction `json:"direction,omitempty" yaml:"direction,omitempty" doc:"clockwise, counterclockwise, outward, inward, east, west, north or south."`
-	Repeat     *int      `json:"repeat,omitempty" yaml:"repeat,omitempty" doc:"Cycles across the venue. 0 puts every seat in phase."`
+	Repeat     *float64  `json:"repeat,omitempty" yaml:"repeat,omitempty" doc:"Whole cycles across the venue. 0 puts every seat in phase."`
 	Density    *float64  `json:"density,omitempty" yaml:"density,omitempty" doc:"Share of the seats that sparkle in each cycle."`
 	Text       string    `json:"text,omitempty" yaml:"text,omitempty"`
 	Mapping    Mapping   `json:"mapping,omitempty" yaml:"mapping,omitempty" doc:"top or unrolled."`
@@ -71,6 +72,8 @@ func (p *Params) validate(effect Effect) error {
 		}
 	}
 	switch {
+	case p.Repeat != nil && *p.Repeat != math.Trunc(*p.Repeat): // An int field would let YAML truncate it silently.
+		return fmt.Errorf("params.repeat is %v, expected a whole number", *p.Repeat)
 	case p.Speed != nil && p.Tempo != nil:
 		return errors.New("params.speed and params.tempo are both set, expected at most one")
 	case p.Color != "" && len(p.Colors) > 0:
@@ -128,7 +131,7 @@ func checkChoice[T ~string](name string, value T, choices ...T) error {
 }
 
 // checkRange accepts nil, and refuses NaN.
-func checkRange[T ~int | ~float64](name string, value *T, minimum, maximum T) error {
+func checkRange[T ~float64](name string, value *T, minimum, maximum T) error {
 	if value == nil || *value >= minimum && *value <= maximum {
 		return nil
 	}

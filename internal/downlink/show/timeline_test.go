@@ -96,3 +96,13 @@ func TestMasterFadeIsRedirectedWithoutAJump(t *testing.T) {
 		}
 	}
 }
+
+func TestManyFadesDoNotEvictASectionCue(t *testing.T) {
+	timeline := new(Timeline).WithCue(Stamp{1, 0}, newTestCue(1), 0).WithCue(Stamp{2, 0}, newTestCue(2, "A"), 0)
+	for id := uint32(3); id < 100; id++ {
+		timeline = timeline.WithCue(Stamp{id, id}, newTestCue(uint64(id)), 10_000)
+	}
+	if ids := listCueIDs(timeline.GetNewestEntry().Cues); len(ids) != MaxWholeVenueLayerCount+1 || ids[0] != 1 || ids[1] != 2 || ids[len(ids)-1] != 99 {
+		t.Errorf("active cues = %v", ids)
+	}
+}
