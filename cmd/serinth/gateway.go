@@ -33,7 +33,9 @@ func newGatewayCommand() *cobra.Command {
 		}
 		group, ctx := errgroup.WithContext(ctx)
 		group.Go(func() error { return link.Run(ctx) })
-		group.Go(func() error { return gateway.Run(ctx, env, gateway.Options{Radio: link, Observer: link}) })
+		group.Go(func() error {
+			return gateway.Run(ctx, env, gateway.Options{Radio: link, Observer: link, FeedTransport: w.Scenario.Cluster.FeedTransport})
+		})
 		return group.Wait()
 	})
 	cmd.Flags().BoolVar(&hasNoRadio, "no-radio", false, "run everything but the radio, to test the wired network: nothing is transmitted or heard")

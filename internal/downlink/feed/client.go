@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/bits"
@@ -33,6 +34,8 @@ type Sink interface {
 
 // Client is a gateway's end of the feeds.
 type Client struct {
+	network   platform.Network
+	transport Transport
 	endpoint  *transport.Endpoint
 	getHubs   func() []config.Member
 	sink      Sink
@@ -44,21 +47,23 @@ type Client struct {
 }
 
 type subscription struct {
-	cancel    context.CancelFunc
-	startedAt time.Time
-	// isConnected and timelyFrameAt are guarded by the client's mutex.
-	isConnected   bool
-	timelyFrameAt time.Time
+	cancel        context.CancelFunc
+	startedAt     time.Time
+	isConnected   atomic.Bool
+	timelyFrameAt time.Time // Guarded by the client's mutex.
 }
 
 // NewClient returns a client that feeds sink from the hubs that getHubs lists, in the same order on every gateway.
-func NewClient(env *platform.Environment, endpoint *transport.Endpoint, getHubs func() []config.Member, sink Sink) *Client {
-	c := &Client{endpoint: endpoint, getHubs: getHubs, sink: sink, subscriptions: map[config.Member]*subscription{}}
+func NewClient(env *platform.Environment, endpoint *transport.Endpoint, getHubs func() []config.Member, sink Sink, feedTransport Transport) *Client {
+	c := &Client{
+		network: env.Network, transport: cmp.Or(feedTransport, TransportStream),
+		endpoint: endpoint, getHubs: getHubs, sink: sink, subscriptions: map[config.Member]*subscription{},
+	}
 	// Until a schedule gives the region, any value that spreads the gateways over the hubs will do.
 	c.region.Store(uint32(bits.Reverse16(uint16(endpoint.Name().Index()))))
 	metrics := promauto.With(env.Metrics)
 	c.malformed = metrics.NewCounter(prometheus.CounterOpts{
-		Name: "serinth_feed_malformed_messages_total", Help: "Feed messages that were refused. Each closes its stream.",
+		Name: "serinth_feed_malformed_messages_total", Help: "Feed messages and datagrams that were refused.",
 	})
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "serinth_feed_healthy_hubs", Help: "Hubs that deliver frames to this gateway in time."},
 		func() float64 { return float64(len(c.GetHealthyHubs())) })
@@ -98,11 +103,11 @@ func (c *Client) GetHealthyHubs() []config.Name {
 // getState requires the mutex.
 func (c *Client) getState(hub config.Member) feedState {
 	switch s := c.subscriptions[hub]; {
-	case s != nil && s.isConnected && time.Since(s.timelyFrameAt) < healthTimeout:
+	case s != nil && s.isConnected.Load() && time.Since(s.timelyFrameAt) < healthTimeout:
 		return feedHealthy
 	case s == nil || time.Since(s.startedAt) < healthTimeout:
 		return feedStarting
-	case s.isConnected:
+	case s.isConnected.Load():
 		return feedLate
 	default:
 		return feedDisconnected
@@ -127,18 +132,22 @@ func (c *Client) updateSubscriptions(ctx context.Context, streams *sync.WaitGrou
 			streamCtx, cancel := context.WithCancel(ctx)
 			s := &subscription{cancel: cancel, startedAt: time.Now()}
 			c.subscriptions[hub] = s
-			streams.Go(func() {
-				c.endpoint.Maintain(streamCtx, hub, serviceName, func(_ context.Context, conn *transport.Conn) error {
-					return c.receiveMessages(conn, s)
-				})
-			})
+			streams.Go(func() { c.maintainSubscription(streamCtx, hub, s) })
 		}
 	}
 }
 
+func (c *Client) maintainSubscription(ctx context.Context, hub config.Member, s *subscription) {
+	service, receive := serviceName, c.receiveMessages
+	if c.transport != TransportStream {
+		service, receive = datagramServiceName, c.receiveWithDatagrams
+	}
+	c.endpoint.Maintain(ctx, hub, service, func(_ context.Context, conn *transport.Conn) error { return receive(conn, s) })
+}
+
 func (c *Client) receiveMessages(conn *transport.Conn, s *subscription) error {
 	conn.SetMaxMessageSize(maxMessageSize)
-	defer c.recordActivity(s, false, false)
+	defer s.isConnected.Store(false)
 	for {
 		if err := conn.SetReadDeadline(time.Now().Add(streamTimeout)); err != nil {
 			return err
@@ -152,17 +161,16 @@ func (c *Client) receiveMessages(conn *transport.Conn, s *subscription) error {
 			c.malformed.Inc()
 			return fmt.Errorf("message of kind %d and %d bytes: %w", kind, len(payload), err)
 		}
-		c.recordActivity(s, true, isTimely)
+		if s.isConnected.Store(true); isTimely {
+			c.recordTimelyFrame(s)
+		}
 	}
 }
 
-func (c *Client) recordActivity(s *subscription, isConnected, isTimely bool) {
+func (c *Client) recordTimelyFrame(s *subscription) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	s.isConnected = isConnected
-	if isTimely {
-		s.timelyFrameAt = time.Now()
-	}
+	s.timelyFrameAt = time.Now()
 }
 
 func (c *Client) handleMessage(kind byte, payload []byte) (isTimelyFrame bool, err error) {

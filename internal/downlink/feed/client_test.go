@@ -53,6 +53,8 @@ type testSink struct {
 	mutex       sync.Mutex
 	schedule    Schedule
 	maxRevision uint32
+
+	hasPartialFrame, hasWholeFrame bool
 }
 
 func (s *testSink) SetSchedule(schedule Schedule) {
@@ -65,6 +67,7 @@ func (s *testSink) AddFrame(frame Frame) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.maxRevision = max(s.maxRevision, frame.Revision)
+	s.hasPartialFrame, s.hasWholeFrame = s.hasPartialFrame || frame.IsPartial, s.hasWholeFrame || !frame.IsPartial
 	return true
 }
 
@@ -77,10 +80,10 @@ func waitUntil(t *testing.T, description string, isMet func() bool) {
 	}
 }
 
-func startClient(t *testing.T, cluster *transporttest.Cluster, sink Sink) *Client {
+func startClient(t *testing.T, cluster *transporttest.Cluster, sink Sink, feedTransport Transport) *Client {
 	env := cluster.NewEnvironment("gateway/0")
 	endpoint, _ := transporttest.StartEndpoint(t, env)
-	client := NewClient(env, endpoint, func() []config.Member { return cluster.Hubs }, sink)
+	client := NewClient(env, endpoint, func() []config.Member { return cluster.Hubs }, sink, feedTransport)
 	var running sync.WaitGroup
 	running.Go(func() { _ = client.Run(t.Context()) })
 	t.Cleanup(running.Wait)
@@ -100,7 +103,7 @@ func TestClientReplacesFaultyHubs(t *testing.T) {
 		server.SetProgram(t.Context(), program)
 		servers, stops = append(servers, server), append(stops, stop)
 	}
-	client := startClient(t, cluster, sink)
+	client := startClient(t, cluster, sink, TransportStream)
 	waitForFeeds := func(description string, expected ...config.Name) {
 		t.Helper()
 		waitUntil(t, description, func() bool { return slices.Equal(client.GetHealthyHubs(), expected) })
@@ -129,7 +132,7 @@ func TestMalformedMessageIsCountedAndIgnored(t *testing.T) {
 	endpoint.HandleStream(serviceName, []config.Role{config.RoleGateway}, func(_ context.Context, conn *transport.Conn) error {
 		return conn.Send(kindFrame, appendFrameHeader(nil, FrameHeader{Revision: 7}), []byte{0, 0, 0, 200, 1})
 	})
-	client := startClient(t, cluster, sink)
+	client := startClient(t, cluster, sink, TransportStream)
 	waitUntil(t, "the client has refused the message twice", func() bool { return testutil.ToFloat64(client.malformed) >= 2 })
 	sink.mutex.Lock()
 	defer sink.mutex.Unlock()

@@ -88,6 +88,8 @@ type Frame struct {
 	FrameHeader
 	// Body is the encoded packets, as built by [AppendPacket].
 	Body []byte
+	// IsPartial is true if the frame came in a datagram, which holds only some of its packets.
+	IsPartial bool
 }
 
 // Packet is one transmission of a [Frame].
@@ -129,7 +131,7 @@ func parseFrame(payload []byte) (Frame, error) {
 		return Frame{}, errMalformed
 	}
 	getField := func(index int) uint32 { return binary.LittleEndian.Uint32(payload[4*index:]) }
-	frame := Frame{FrameHeader{getField(0), getField(1), getField(2), getField(3)}, payload[frameHeaderSize:]}
+	frame := Frame{FrameHeader: FrameHeader{getField(0), getField(1), getField(2), getField(3)}, Body: payload[frameHeaderSize:]}
 	for rest := frame.Body; len(rest) > 0; {
 		var isValid bool
 		if _, rest, isValid = cutPacket(rest); !isValid {

@@ -31,11 +31,12 @@ type Clock interface {
 // Server is a hub's end of the feeds.
 type Server struct {
 	clock     Clock
+	network   platform.Network
 	agreement *agreement
 	addresses atomic.Pointer[AddressBook]
 
-	subscribers                  prometheus.Gauge
-	frames, bytes, expiredFrames prometheus.Counter
+	subscribers                                  prometheus.Gauge
+	frames, bytes, expiredFrames, datagramErrors prometheus.Counter
 }
 
 // NewServer serves feeds on endpoint. It sends no frames until [Server.SetProgram] is called.
@@ -45,14 +46,18 @@ func NewServer(env *platform.Environment, endpoint *transport.Endpoint, clock Cl
 		return metrics.NewCounter(prometheus.CounterOpts{Name: "serinth_feed_" + name, Help: help})
 	}
 	s := &Server{
-		clock:         clock,
-		agreement:     newAgreement(endpoint, clock, getHubs),
-		subscribers:   metrics.NewGauge(prometheus.GaugeOpts{Name: "serinth_feed_subscribers", Help: "Gateways that this hub feeds."}),
-		frames:        newCounter("sent_frames_total", "Frame messages sent to gateways."),
-		bytes:         newCounter("sent_bytes_total", "Size of the frame messages sent to gateways."),
-		expiredFrames: newCounter("expired_frames_total", "Frames that expired before they could be sent to a subscriber."),
+		clock:          clock,
+		network:        env.Network,
+		agreement:      newAgreement(endpoint, clock, getHubs),
+		subscribers:    metrics.NewGauge(prometheus.GaugeOpts{Name: "serinth_feed_subscribers", Help: "Gateways that this hub feeds."}),
+		frames:         newCounter("sent_frames_total", "Frame messages sent to gateways."),
+		bytes:          newCounter("sent_bytes_total", "Size of the frame messages sent to gateways."),
+		expiredFrames:  newCounter("expired_frames_total", "Frames that expired before they could be sent to a subscriber."),
+		datagramErrors: newCounter("datagram_errors_total", "Datagrams that the operating system refused to send."),
 	}
-	endpoint.HandleStream(serviceName, []config.Role{config.RoleGateway}, s.serveSubscriber)
+	roles := []config.Role{config.RoleGateway}
+	endpoint.HandleStream(serviceName, roles, func(ctx context.Context, conn *transport.Conn) error { return s.serveSubscriber(ctx, conn, conn) })
+	endpoint.HandleStream(datagramServiceName, roles, s.serveDatagramSubscriber)
 	return s
 }
 
@@ -65,7 +70,8 @@ func (s *Server) SetProgram(ctx context.Context, program *Program) {
 // SetAddresses replaces the address assignments that are broadcast with the frames not yet sent.
 func (s *Server) SetAddresses(book *AddressBook) { s.addresses.Store(book) }
 
-func (s *Server) serveSubscriber(ctx context.Context, conn *transport.Conn) error {
+// serveSubscriber writes messages to writer, which is conn or passes some of them to it, and flushes conn.
+func (s *Server) serveSubscriber(ctx context.Context, conn *transport.Conn, writer messageWriter) error {
 	s.subscribers.Inc()
 	defer s.subscribers.Dec()
 	subscriber := &sender{gateway: conn.Peer().Index()}
@@ -77,7 +83,7 @@ func (s *Server) serveSubscriber(ctx context.Context, conn *transport.Conn) erro
 		startedAt, result := time.Now(), sendResult{delay: clockPollInterval}
 		if reading := s.clock.Read(); reading.IsSynchronized && program.Program != nil {
 			subscriber.addresses = s.addresses.Load()
-			result = subscriber.writeFrames(conn, program, reading.Epoch, reading.Time)
+			result = subscriber.writeFrames(writer, program, reading.Epoch, reading.Time)
 		}
 		timer.Reset(result.delay - time.Since(startedAt))
 		if result.frameCount > 0 || startedAt.Sub(flushedAt) >= idleInterval {

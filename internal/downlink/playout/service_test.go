@@ -66,7 +66,7 @@ func startService(t *testing.T) (*Service, *tileSink) {
 	gatewayEnv := cluster.NewEnvironment("gateway/1")
 	gatewayEndpoint, _ := transporttest.StartEndpoint(t, gatewayEnv)
 	sink := &tileSink{key: radio.Key(gatewayEnv.Config.Secrets.BroadcastKey)}
-	client := feed.NewClient(gatewayEnv, gatewayEndpoint, func() []config.Member { return cluster.Hubs }, sink)
+	client := feed.NewClient(gatewayEnv, gatewayEndpoint, func() []config.Member { return cluster.Hubs }, sink, feed.TransportStream)
 	var workers sync.WaitGroup
 	t.Cleanup(workers.Wait)
 	workers.Go(func() { _ = service.Run(t.Context()) })

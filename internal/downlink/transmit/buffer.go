@@ -15,7 +15,8 @@ import (
 const minRadioLead = time.Millisecond
 
 // Counters are cumulative since the gateway started. From the first frame that it had in time, every
-// planned tile packet is counted once, as sent, missing, overdue or unsynchronised.
+// planned tile packet is counted once, as sent, missing, overdue or unsynchronised. A slot that holds
+// several compressed tiles adds more than one to the count of those sent.
 type Counters struct {
 	SentTilePackets uint64 `json:"sent_tile_packets"`
 	// MissingTilePackets had not arrived in a current revision when their slots began.
@@ -37,6 +38,19 @@ type Counters struct {
 type bufferedFrame struct {
 	feed.Frame
 	isLate, isSent bool
+}
+
+// mergePackets adds the packets of another part of the frame, except for the slots that are already filled.
+func (f *bufferedFrame) mergePackets(part feed.Frame) {
+	for packet := range part.GetPackets() {
+		isHeld := false
+		for held := range f.GetPackets() {
+			isHeld = isHeld || held.Offset == packet.Offset && held.Transmitter == packet.Transmitter
+		}
+		if !isHeld {
+			f.Body = feed.AppendPacket(f.Body, packet)
+		}
+	}
 }
 
 // buffer is the core of a Transmitter. It is not safe for concurrent use.
@@ -70,6 +84,7 @@ func (b *buffer) getFrame(number uint32) *bufferedFrame {
 func (b *buffer) addFrame(frame feed.Frame, now venueclock.Reading) (isTimely, isUrgent bool) {
 	held := &b.frames[frame.Number%feed.MaxBufferedFrameCount]
 	isHeld := held.Epoch == frame.Epoch && held.Number == frame.Number
+	order := cmp.Or(cmp.Compare(frame.Revision, held.Revision), cmp.Compare(frame.PlanVersion, held.PlanVersion))
 	isComparable := now.IsSynchronized && now.Epoch == frame.Epoch
 	isLate := isComparable && now.Time >= feed.GetHandoffTime(frame.Number)
 	switch {
@@ -79,11 +94,15 @@ func (b *buffer) addFrame(frame feed.Frame, now venueclock.Reading) (isTimely, i
 	case isComparable && frame.Number > radio.GetFrameAt(now.Time)+feed.MaxBufferedFrameCount-1:
 		b.counters.EarlyFrames++
 		return false, false
-	case isHeld && cmp.Or(cmp.Compare(frame.Revision, held.Revision), cmp.Compare(frame.PlanVersion, held.PlanVersion)) <= 0:
+	case isHeld && (order < 0 || order == 0 && !held.IsPartial):
 		b.counters.DuplicateFrames++
 		return !isLate, false
+	case isHeld && order == 0 && frame.IsPartial:
+		held.mergePackets(frame)
+		return !isLate, false
 	}
-	*held = bufferedFrame{Frame: feed.Frame{FrameHeader: frame.FrameHeader, Body: append(held.Body[:0], frame.Body...)}, isLate: isLate}
+	frame.Body = append(held.Body[:0], frame.Body...)
+	*held = bufferedFrame{Frame: frame, isLate: isLate}
 	return !isLate, isLate
 }
 
@@ -158,7 +177,7 @@ func (b *buffer) sendFrame(dst []radio.Transmission, frame *bufferedFrame, now v
 	if frame.isLate {
 		unsentCounter = &b.counters.MissingTilePackets
 	}
-	windowStart := now.ToLocal(getWindowStart(frame.Number))
+	windowStart, absentCount := now.ToLocal(getWindowStart(frame.Number)), int(b.schedule.PacketCount)
 	for packet := range frame.GetPackets() {
 		at, counter := windowStart.Add(packet.Offset), unsentCounter
 		if at.Sub(now.Local) >= minRadioLead {
@@ -166,7 +185,11 @@ func (b *buffer) sendFrame(dst []radio.Transmission, frame *bufferedFrame, now v
 		}
 		if radio.GetKind(packet.Data) != radio.KindAssignments {
 			*counter++
+			absentCount--
 		}
+	}
+	if frame.IsPartial {
+		b.counters.MissingTilePackets += uint64(max(0, absentCount))
 	}
 	return dst
 }

@@ -103,6 +103,17 @@ func TestStaleRevisionIsNotSent(t *testing.T) {
 	}
 }
 
+func TestPartsOfFrameAreMerged(t *testing.T) {
+	b, whole := newStartedBuffer(), newFrame(101, 1)
+	packetSize := len(whole.Body) / testPacketCount
+	for _, bounds := range [][2]int{{5, 10}, {0, 7}, {20, 25}, {5, 10}} {
+		b.addFrame(feed.Frame{FrameHeader: whole.FrameHeader, Body: whole.Body[bounds[0]*packetSize : bounds[1]*packetSize], IsPartial: true}, readAtHandoff(100, 0))
+	}
+	if headers := collectHeaders(b, readAtHandoff(101, 0)); len(headers) != 15 || b.counters.MissingTilePackets != 10 {
+		t.Errorf("sent %d packets, expected 15; counters are %+v", len(headers), b.counters)
+	}
+}
+
 func TestLateFrames(t *testing.T) {
 	for _, test := range []struct {
 		name          string

@@ -23,6 +23,8 @@ type Options struct {
 	Radio radio.Radio
 	// Observer, unless it is nil, is told the outcome of every report that the radio receives.
 	Observer forward.Observer
+	// FeedTransport may be empty.
+	FeedTransport feed.Transport
 }
 
 // Details is a gateway's part of the cluster's status.
@@ -48,7 +50,7 @@ func Run(ctx context.Context, env *platform.Environment, options Options) error 
 		return err
 	}
 	transmitter := transmit.New(env, options.Radio, clock, func() radio.Beacon { return newBeacon(follower.GetView(), follower.Evacuation.Get()) })
-	feeds := feed.NewClient(env, endpoint, getHubs, transmitter)
+	feeds := feed.NewClient(env, endpoint, getHubs, transmitter, options.FeedTransport)
 	forwarder := forward.New(env, endpoint, follower, forward.Options{
 		Observer:     options.Observer,
 		GetVenueTime: func() radio.VenueTime { return clock.Read().Time },

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/serinth-live/serinth/internal/config"
+	"github.com/serinth-live/serinth/internal/downlink/feed"
 	"github.com/serinth-live/serinth/internal/venue"
 )
 
@@ -42,7 +43,8 @@ type Cluster struct {
 	CrowdCount      int     `yaml:"crowd_count,omitempty"`
 	ClockDriftPPM   float64 `yaml:"clock_drift_ppm"`
 	// CoresPerMachine pins hub N and aggregator N to that many shared cores. 0 pins nothing.
-	CoresPerMachine int `yaml:"cores_per_machine,omitempty"`
+	CoresPerMachine int            `yaml:"cores_per_machine,omitempty"`
+	FeedTransport   feed.Transport `yaml:"feed_transport,omitempty"`
 }
 
 // Radio describes the medium between gateways and bands.

@@ -77,6 +77,9 @@ func (c Cluster) validate(f field) {
 	checkCount(f.getKey("shard_count"), c.ShardCount, 0, maxShardCount)
 	checkCount(f.getKey("crowd_count"), c.CrowdCount, 0, maxCrowdCount)
 	checkCount(f.getKey("cores_per_machine"), c.CoresPerMachine, 0, 1024)
+	if err := c.FeedTransport.Validate(); err != nil {
+		f.getKey("feed_transport").addError("%v", err)
+	}
 	checkRange(f.getKey("clock_drift_ppm"), c.ClockDriftPPM, 0, maxDriftPPM)
 }
 
