@@ -34,3 +34,7 @@ otherwise shows only if it loses reports.
 
 **Found by the unit tests.** A band that played one frame twice lost the credit for its first, correct play, because the second
 overwrote the flag. The order check still fired, but the share was understated.
+
+**Found by the fault matrix.** 6,400 packets were booked as missing at healthy gateways. They were one partitioned gateway's own:
+its status stream reconnected seconds after the partition healed, and the whole backlog appeared between two polls that both lay
+outside the fault. A difference now counts only if no fault touched the gateway since the hub received the previous status.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/csv"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -14,15 +13,11 @@ import (
 	"time"
 
 	"github.com/serinth-live/serinth/client"
-	"github.com/serinth-live/serinth/internal/config"
 	"github.com/serinth-live/serinth/internal/sim/world"
 )
 
 const (
 	totalsPollInterval = 100 * time.Millisecond
-	statusPollInterval = 500 * time.Millisecond
-	// statusDelay bounds the age of what a gateway's status counts: it is sent each second, and polled.
-	statusDelay = 2 * second
 	// finalReadDelay lets regions close their ledgers before the totals that they are compared with are read.
 	finalReadDelay = second
 )
@@ -35,7 +30,6 @@ type observer struct {
 	result                         observerResult
 	floor                          counters // The maximum over all completed reads.
 	monotonic, durable, consistent Tally
-	missingByGateway               map[string]int64
 }
 
 // RunObserver fires the scenario's cues and reads cues, totals and gateway status until the run's
@@ -49,7 +43,7 @@ func RunObserver(ctx context.Context, w *world.World, directory string) error {
 	if err := w.WaitForPhase(ctx, world.PhaseShow); err != nil {
 		return err
 	}
-	o := &observer{hubs: api, world: w, missingByGateway: map[string]int64{}}
+	o := &observer{hubs: api, world: w}
 	if err := o.pollUntilFinish(ctx); err != nil {
 		return err
 	}
@@ -85,7 +79,7 @@ func (o *observer) pollUntilFinish(ctx context.Context) error {
 		})
 	}
 	group.Go(func() { o.followStream(ctx) })
-	group.Go(func() { repeatWithTimeout(ctx, statusPollInterval, o.readGatewayStatus) })
+	group.Go(func() { o.countMissingPackets(ctx) })
 	if err := o.world.WaitForPhase(ctx, world.PhaseFinish); err != nil {
 		return err
 	}
@@ -149,33 +143,6 @@ func (o *observer) readCues(ctx context.Context, hub *client.Client) ([]client.C
 func (o *observer) readFinalCues(ctx context.Context) error {
 	_, err := o.readCues(ctx, o.hubs.Client)
 	return err
-}
-
-// readGatewayStatus adds up the tile packets that gateways missed while they were healthy.
-func (o *observer) readGatewayStatus(ctx context.Context) {
-	state, now := o.world.GetState(), o.world.Now()
-	cluster, err := o.hubs.selectHealthy(0).GetCluster(ctx)
-	if err != nil || now > state.ShowEnd+statusDelay {
-		return
-	}
-	for _, node := range cluster.Nodes {
-		var details struct {
-			Missing *int64 `json:"missing_tile_packets"`
-		}
-		if json.Unmarshal(node.Details, &details) != nil || details.Missing == nil {
-			continue
-		}
-		wasFaulty := slices.ContainsFunc(state.Faults, func(fault world.Fault) bool {
-			return fault.Action.IsNodeFault() && fault.HasNode(config.Name(node.Name)) && fault.Start <= now && now < fault.End+statusDelay
-		})
-		if previous, isKnown := o.missingByGateway[node.Name]; isKnown && !wasFaulty {
-			o.result.MissingAtGateways += max(0, *details.Missing-previous)
-		}
-		o.missingByGateway[node.Name] = *details.Missing
-	}
-	if len(o.missingByGateway) == 0 && len(o.result.Failures) == 0 {
-		o.result.Failures = append(o.result.Failures, "no gateway status has missing_tile_packets")
-	}
 }
 
 // readFinalTotals saves the export of all bands and checks that it, and the sections, add up to the totals.

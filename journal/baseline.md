@@ -1,0 +1,36 @@
+# Baseline
+
+The first whole version is commit `660d04834d74884a8331de7221f9ee41393576e3`, tagged `baseline`. It repeats each tile, replicates
+each shard with Raft, and feeds gateways over TCP. Later versions are measured against it.
+
+`serinth sim run scenarios/NAME.yaml`, three runs each, every run alone on an AMD EPYC virtual machine of 8 cores.
+No run violated a promise.
+
+| Scenario | On time, % | Worst section-second, % | Spread, ms | Go-to-light, worst ms | Lag, worst ms | Thousand copies/s |
+|---|---|---|---|---|---|---|
+| `arena` | 99.9947 / 99.9947 / 99.9948 | 99.96 / 99.95 / 99.95 | 0.40 / 0.35 / 0.45 | 105 / 126 / 124 | 119 / 120 / 118 | 198 |
+| `aggregator-crash` | 99.9948 / 99.9947 / 99.9948 | 99.95 / 99.96 / 99.95 | 0.40 / 0.50 / 0.30 | 110 / 139 / 120 | 173 / 192 / 114 | 201 |
+| `slow-feed` | 99.9931 / 99.9934 / 99.9933 | 99.78 / 99.81 / 99.81 | 0.40 / 0.35 / 0.45 | 113 / 113 / 127 | 106 / 90 / 130 | 198 |
+| `rejoin-storm` | 99.9943 / 99.9942 / 99.9944 | 99.85 / 99.81 / 99.80 | 0.35 / 0.45 / 1.55 | 132 / 125 / 128 | 107 / 132 / 133 | 199 |
+| `hub-leader-crash` | 99.9803 / 99.9946 / 99.9947 | **95.84** / 99.96 / 99.95 | 0.75 / 0.35 / 0.70 | 199 / 170 / 183 | 367 / 106 / 135 | 198 |
+
+| Role, in `arena` | Cores | Largest RSS, MiB |
+|---|---|---|
+| Three hubs | 0.55 / 0.47 / 0.50 | 61 |
+| Three aggregators | 0.74 / 0.63 / 0.68 | 104 |
+| Forty gateways, with their simulated radios | 2.23 / 1.91 / 1.93 | 27 |
+| Four crowds | 1.26 / 1.16 / 1.20 | 91 |
+
+## Defects of the baseline
+
+- **A late cue tore one frame** (the bold figure; 2,011 stale plays). With the leader dead, the cue committed so near its first
+  frame that some gateways sent the new revision and others the old. Hubs now agree on a late cue's first frame.
+- **A gateway could stop delivering one shard for good.** Seen once in ten fault runs, as nine `drop_accounting` violations:
+  a leader change was announced before the new status was readable, and never again. Nothing acknowledged was lost, and other
+  gateways covered the reports, so only the accounting check saw it.
+
+## How the figures were taken
+
+The first attempt ran four scenarios at once beside compilers, at a load average of 170 on 32 cores. Three of four showed a
+section-second near 96.6%, which is one frame in thirty, in seconds without any fault. That was the simulator and the gateways
+being descheduled, and it is why every figure here comes from a machine that ran nothing else.
