@@ -67,6 +67,19 @@ func newOperatorCommand(cmd *cobra.Command, action operatorAction) *cobra.Comman
 	return cmd
 }
 
+// newCSVCommand is newOperatorCommand for a command that copies a file to standard output.
+func newCSVCommand(cmd *cobra.Command, download func(*cobra.Command, *client.Client, []string) ([]byte, error)) *cobra.Command {
+	newOperatorCommand(cmd, func(cmd *cobra.Command, api *client.Client, args []string) (any, func(io.Writer), error) {
+		data, err := download(cmd, api, args)
+		if err == nil {
+			_, err = cmd.OutOrStdout().Write(data)
+		}
+		return nil, nil, err
+	})
+	cobra.CheckErr(cmd.Flags().MarkHidden("json"))
+	return cmd
+}
+
 // quoteIfUnprintable keeps a user's label from breaking a table or sending control sequences to the terminal.
 func quoteIfUnprintable(text string) string {
 	if strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsGraphic(r) }) {

@@ -47,19 +47,6 @@ func newExportCommand() *cobra.Command {
 	})
 }
 
-// newCSVCommand is [newOperatorCommand] for a command that prints the file that export returns.
-func newCSVCommand(cmd *cobra.Command, export func(cmd *cobra.Command, api *client.Client, args []string) ([]byte, error)) *cobra.Command {
-	newOperatorCommand(cmd, func(cmd *cobra.Command, api *client.Client, args []string) (any, func(io.Writer), error) {
-		data, err := export(cmd, api, args)
-		if err == nil {
-			_, err = cmd.OutOrStdout().Write(data)
-		}
-		return nil, nil, err
-	})
-	cobra.CheckErr(cmd.Flags().MarkHidden("json"))
-	return cmd
-}
-
 func newLeaderboardCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "leaderboard", Short: "Print the bands with the most shakes", Args: cobra.NoArgs}
 	event := addEventFlag(cmd)

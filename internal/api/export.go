@@ -20,14 +20,14 @@ func (o totalsOperations) addExportOperation() {
 	Register(o.Server, Operation{
 		Route: "GET /v1/bands.csv", ID: "exportBands", Summary: "Export every band that has reported", ContentType: csvType, Class: ClassBulk,
 	}, func(ctx context.Context, input *exportInput) (*huma.StreamResponse, error) {
-		event, loaded, err := o.prepareBandRead(ctx, input.Event)
+		event, bindings, err := o.prepareBandRead(ctx, input.Event)
 		if err != nil {
 			return nil, err
 		}
 		return o.newCSVResponse(bandColumns, func(writeRow func(...string) error) error {
 			return o.reader.ExportBands(ctx, event, input.Sections, func(bands []totals.Band) error {
 				for _, band := range bands {
-					b := describeBand(band, loaded)
+					b := describeBand(band, bindings)
 					err := writeRow(formatNumber(b.BandID), b.Section, b.Row, b.Seat, formatNumber(b.Shakes), formatNumber(b.Reports),
 						strconv.FormatBool(b.IsWorn), formatNumber(b.BatteryPercent), formatNumber(b.BootCount), formatNumber(b.Sequence))
 					if err != nil {

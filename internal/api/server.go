@@ -19,6 +19,7 @@ import (
 	"github.com/serinth-live/serinth/internal/config"
 	"github.com/serinth-live/serinth/internal/control"
 	"github.com/serinth-live/serinth/internal/platform"
+	"github.com/serinth-live/serinth/internal/seating"
 )
 
 const (
@@ -33,6 +34,7 @@ const (
 type Server struct {
 	env     *platform.Environment
 	machine *control.Machine
+	seating *seating.Service
 	mux     *http.ServeMux
 	api     huma.API
 	// pages answers the requests that match no operation.
@@ -43,11 +45,12 @@ type Server struct {
 }
 
 // NewServer returns a server with the operations that need only the control machine.
-func NewServer(env *platform.Environment, machine *control.Machine) *Server {
+func NewServer(env *platform.Environment, machine *control.Machine, seating *seating.Service) *Server {
 	metrics := promauto.With(env.Metrics)
 	s := &Server{
 		env:     env,
 		machine: machine,
+		seating: seating,
 		mux:     http.NewServeMux(),
 		responses: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "serinth_api_responses_total",

@@ -14,6 +14,7 @@ import (
 	"github.com/serinth-live/serinth/client"
 	"github.com/serinth-live/serinth/internal/control/controltest"
 	"github.com/serinth-live/serinth/internal/downlink/show"
+	"github.com/serinth-live/serinth/internal/seating"
 	"github.com/serinth-live/serinth/internal/transport/transporttest"
 	"github.com/serinth-live/serinth/radio"
 )
@@ -47,12 +48,18 @@ func newTestServer(t testing.TB, addOperations ...func(*Server)) *testServer {
 	machine := log.NewMachine(env, endpoint)
 	machine.SetLog(log)
 	machine.SetClock(func() (radio.VenueTime, uint32) { return radio.GetPlayTime(300), 1 })
-	s := &testServer{Server: NewServer(env, machine), log: log}
+	bindings := seating.NewService(machine, env.Logger)
+	s := &testServer{Server: NewServer(env, machine, bindings), log: log}
 	s.AddCueOperations(show.NewPlayback(machine))
 	for _, add := range addOperations {
 		add(s.Server)
 	}
 	controltest.Start(t, machine)
+	var workers sync.WaitGroup
+	t.Cleanup(workers.Wait)
+	ctx := t.Context()
+	workers.Go(func() { _ = bindings.Run(ctx) })
+	workers.Go(func() { bindings.RunAsLeader(ctx) })
 	server := httptest.NewServer(s)
 	t.Cleanup(server.Close)
 	api, err := client.New(client.Options{URLs: []string{server.URL}, Token: env.Config.Secrets.OperatorToken})

@@ -8,9 +8,8 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/serinth-live/serinth/client"
-	"github.com/serinth-live/serinth/internal/control"
+	"github.com/serinth-live/serinth/internal/seating"
 	"github.com/serinth-live/serinth/internal/uplink/totals"
-	"github.com/serinth-live/serinth/internal/venue"
 )
 
 // TotalsReader reads the shards linearizably. [totals.Client] implements it.
@@ -92,39 +91,38 @@ func (o totalsOperations) readTotals(ctx context.Context, event uint32) (client.
 	return result, err
 }
 
-// prepareBandRead returns the event's number and the venue that has the bands' seats, which is nil if none is set.
-func (s *Server) prepareBandRead(ctx context.Context, event uint32) (uint32, *control.LoadedVenue, error) {
+// prepareBandRead returns the event's number, and the bindings once they have the bands' seats.
+func (s *Server) prepareBandRead(ctx context.Context, event uint32) (uint32, *seating.Service, error) {
 	event, err := s.resolveEvent(ctx, event)
-	if err != nil || s.machine.Venue.Get().Version == 0 {
-		return event, nil, err
+	if err == nil && s.machine.Venue.Get().Version != 0 {
+		err = s.seating.WaitForTable(ctx)
 	}
-	loaded, err := s.machine.WaitForVenue(ctx)
-	return event, loaded, err
+	return event, s.seating, err
 }
 
 func (o totalsOperations) getLeaderboard(ctx context.Context, input *leaderboardInput) (*Response[client.Leaderboard], error) {
 	if input.Limit > totals.MaxLeaderboardSize {
 		return nil, huma.Error422UnprocessableEntity(fmt.Sprintf("limit is %d, expected at most %d", input.Limit, totals.MaxLeaderboardSize))
 	}
-	event, loaded, err := o.prepareBandRead(ctx, input.Event)
+	event, bindings, err := o.prepareBandRead(ctx, input.Event)
 	if err != nil {
 		return nil, err
 	}
 	bands, err := o.reader.ReadLeaderboard(ctx, event, input.Limit)
-	return NewResponse(client.Leaderboard{Event: event, Entries: describeLeaders(bands, loaded)}), err
+	return NewResponse(client.Leaderboard{Event: event, Entries: describeLeaders(bands, bindings)}), err
 }
 
-func describeLeaders(bands []totals.Band, loaded *control.LoadedVenue) []client.LeaderboardEntry {
+func describeLeaders(bands []totals.Band, bindings *seating.Service) []client.LeaderboardEntry {
 	entries := make([]client.LeaderboardEntry, len(bands))
 	for index, band := range bands {
-		described := describeBand(band, loaded)
+		described := describeBand(band, bindings)
 		entries[index] = client.LeaderboardEntry{BandID: band.BandID, Section: band.Section, Row: described.Row, Seat: described.Seat, Shakes: band.Shakes}
 	}
 	return entries
 }
 
 func (o totalsOperations) getBand(ctx context.Context, input *bandInput) (*Response[client.Band], error) {
-	event, loaded, err := o.prepareBandRead(ctx, input.Event)
+	event, bindings, err := o.prepareBandRead(ctx, input.Event)
 	if err != nil {
 		return nil, err
 	}
@@ -132,43 +130,34 @@ func (o totalsOperations) getBand(ctx context.Context, input *bandInput) (*Respo
 	if err != nil {
 		return nil, err
 	} else if len(bands) > 0 {
-		return NewResponse(describeBand(bands[0], loaded)), nil
+		return NewResponse(describeBand(bands[0], bindings)), nil
 	}
-	if seat := findSeat(loaded, input.BandID); seat != nil {
-		return NewResponse(client.Band{BandID: input.BandID, Section: loaded.Venue.Sections[seat.Section], Row: seat.Row, Seat: seat.Seat}), nil
+	if seat, isSeated := bindings.FindLocation(input.BandID); isSeated {
+		return NewResponse(client.Band{BandID: input.BandID, Section: seat.Section, Row: seat.Row, Seat: seat.Seat}), nil
 	}
 	return nil, huma.Error404NotFound(fmt.Sprintf("band %d has no seat and has not reported in event %d", input.BandID, event))
 }
 
 func (o totalsOperations) queryBands(ctx context.Context, input *bandQueryInput) (*Response[client.BandList], error) {
-	event, loaded, err := o.prepareBandRead(ctx, input.Event)
+	event, bindings, err := o.prepareBandRead(ctx, input.Event)
 	if err != nil {
 		return nil, err
 	}
 	bands, err := o.reader.ReadBands(ctx, event, input.Body.BandIDs)
 	list := client.BandList{Bands: make([]client.Band, len(bands))}
 	for index, band := range bands {
-		list.Bands[index] = describeBand(band, loaded)
+		list.Bands[index] = describeBand(band, bindings)
 	}
 	return NewResponse(list), err
 }
 
-func findSeat(loaded *control.LoadedVenue, bandID uint32) *venue.Seat {
-	if loaded != nil {
-		if index, isBound := loaded.FindSeat(bandID); isBound {
-			return &loaded.Venue.Seats[index]
-		}
-	}
-	return nil
-}
-
 // describeBand adds the band's row and seat, unless its seat is now in another section than the one that the shard names.
-func describeBand(band totals.Band, loaded *control.LoadedVenue) client.Band {
+func describeBand(band totals.Band, bindings *seating.Service) client.Band {
 	described := client.Band{
 		BandID: band.BandID, Section: band.Section, Shakes: band.Shakes, Reports: band.Reports,
 		IsWorn: band.IsWorn, BatteryPercent: band.BatteryPercent, BootCount: band.BootCount, Sequence: band.Sequence,
 	}
-	if seat := findSeat(loaded, band.BandID); seat != nil && loaded.Venue.Sections[seat.Section] == band.Section {
+	if seat, isSeated := bindings.FindLocation(band.BandID); isSeated && seat.Section == band.Section {
 		described.Row, described.Seat = seat.Row, seat.Seat
 	}
 	return described

@@ -133,9 +133,6 @@ func TestDamagedVenueBlobIsRepaired(t *testing.T) {
 	if err != nil || !slices.Equal(loaded.Venue.Seats, v.Seats) {
 		t.Fatalf("hub with a damaged blob loaded other seats, or error %v", err)
 	}
-	if seat, isBound := loaded.FindSeat(v.Seats[123].BandID); !isBound || seat != 123 {
-		t.Errorf("FindSeat gave seat %d, expected 123", seat)
-	}
 	waitUntil(t, "the blob is repaired", func() bool {
 		data, err := os.ReadFile(path)
 		return err == nil && bytes.Equal(data, v.Encode())

@@ -25,14 +25,6 @@ type LoadedVenue struct {
 	VenueState
 	Venue  *venue.Venue
 	Tiling *venue.Tiling
-
-	seatByBand map[uint32]int32
-}
-
-// FindSeat returns the index of the seat to which bandID is bound.
-func (v *LoadedVenue) FindSeat(bandID uint32) (int32, bool) {
-	seat, isBound := v.seatByBand[bandID]
-	return seat, isBound
 }
 
 type venueChange struct {
@@ -114,7 +106,7 @@ func (m *Machine) runVenueLoader(ctx context.Context) {
 func (m *Machine) loadVenue(ctx context.Context, state VenueState) error {
 	if previous := m.loadedVenue.Get(); previous != nil && previous.Hash == state.Hash {
 		if previous.VenueState != state {
-			m.loadedVenue.Set(&LoadedVenue{state, previous.Venue, previous.Tiling, previous.seatByBand})
+			m.loadedVenue.Set(&LoadedVenue{state, previous.Venue, previous.Tiling})
 		}
 		return nil
 	}
@@ -126,12 +118,6 @@ func (m *Machine) loadVenue(ctx context.Context, state VenueState) error {
 	if err != nil {
 		return fmt.Errorf("decode venue %s: %w", state.Hash, err)
 	}
-	seatByBand := make(map[uint32]int32, len(v.Seats))
-	for index, seat := range v.Seats {
-		if seat.BandID != 0 {
-			seatByBand[seat.BandID] = int32(index)
-		}
-	}
-	m.loadedVenue.Set(&LoadedVenue{state, v, venue.NewTiling(v), seatByBand})
+	m.loadedVenue.Set(&LoadedVenue{state, v, venue.NewTiling(v)})
 	return nil
 }

@@ -34,14 +34,19 @@ type table struct {
 	fields   []string // Row after row, len(columns) each.
 }
 
-// readTable reads the coordinate columns and then otherColumns. It skips only rows that cannot be a
-// record: those above the header, empty ones, comments, a row of units and repetitions of the header.
+// readTable reads the coordinate columns and then otherColumns.
 func readTable(fileName string, reader io.Reader, options ImportOptions, maxRowCount int, otherColumns ...column) (*table, error) {
+	return readColumns(fileName, reader, options, maxRowCount, slices.Concat(coordinateColumns, otherColumns))
+}
+
+// readColumns skips only rows that cannot be a
+// record: those above the header, empty ones, comments, a row of units and repetitions of the header.
+func readColumns(fileName string, reader io.Reader, options ImportOptions, maxRowCount int, columns []column) (*table, error) {
 	text, err := readText(reader, options)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", fileName, err)
 	}
-	t := &table{fileName: fileName, columns: slices.Concat(coordinateColumns, otherColumns)}
+	t := &table{fileName: fileName, columns: columns}
 	if t.header, text, err = findHeader(text, t.columns); err != nil {
 		return nil, t.wrapError(t.line, err)
 	}
@@ -101,7 +106,7 @@ func (t *table) addRecord(record []string, line int) error {
 	switch {
 	case usedCount == 0, usedCount == 1 && strings.HasPrefix(record[0], "#"), t.isHeaderRepeated(record):
 		return nil
-	case len(t.lines) == 0 && t.takeUnits(record):
+	case len(t.lines) == 0 && t.columns[0].hasUnit && t.takeUnits(record):
 		return nil
 	case usedCount > len(t.titles):
 		return fmt.Errorf("the row has %d fields and the header has %d; quote any value that contains %q", usedCount, len(t.titles), t.separator)

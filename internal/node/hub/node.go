@@ -12,6 +12,7 @@ import (
 	"github.com/serinth-live/serinth/internal/downlink/render"
 	"github.com/serinth-live/serinth/internal/downlink/show"
 	"github.com/serinth-live/serinth/internal/platform"
+	"github.com/serinth-live/serinth/internal/seating"
 	"github.com/serinth-live/serinth/internal/transport"
 	"github.com/serinth-live/serinth/internal/uplink/contest"
 	"github.com/serinth-live/serinth/internal/uplink/totals"
@@ -28,6 +29,8 @@ type node struct {
 	renderers render.Cache
 	totals    *totals.Client
 	contests  *contest.Service
+	seating   *seating.Service
+	tracker   *seating.Tracker
 	api       *api.Server
 	// group is the control log. It is set after the services' constructors have run.
 	group *consensus.Group
@@ -79,9 +82,11 @@ func newNode(env *platform.Environment) (*node, error) {
 		clock:         clock,
 		playback:      show.NewPlayback(machine),
 		totals:        totals.NewClient(endpoint, machine.GetView),
-		api:           api.NewServer(env, machine),
+		seating:       seating.NewService(machine, env.Logger),
 		statusSources: map[string]statusSource{},
 	}
+	n.tracker = seating.NewTracker(n.seating, n.readAddressVersions)
+	n.api = api.NewServer(env, machine, n.seating)
 	n.api.AddClusterOperations(n, clock)
 	n.api.AddClockOperations(clock)
 	n.api.AddCueOperations(n.playback)

@@ -41,8 +41,7 @@ func (n *node) runStandings(ctx context.Context) {
 }
 
 func (n *node) readStandings(ctx context.Context) (standings show.Standings, err error) {
-	loaded, err := n.machine.WaitForVenue(ctx)
-	if err != nil {
+	if err := n.seating.WaitForTable(ctx); err != nil {
 		return standings, err
 	}
 	current, err := n.totals.ReadTotals(ctx, 0)
@@ -57,7 +56,7 @@ func (n *node) readStandings(ctx context.Context) (standings show.Standings, err
 		}
 	}
 	bandID, section, err := n.findWinner(ctx, standings.Sections)
-	if seat, isSeated := loaded.FindSeat(bandID); isSeated {
+	if seat, isSeated := n.seating.FindSeat(bandID); isSeated {
 		standings.WinnerSeat = &seat
 	}
 	standings.WinnerSection = section

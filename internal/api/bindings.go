@@ -1,0 +1,132 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"github.com/serinth-live/serinth/client"
+	"github.com/serinth-live/serinth/internal/seating"
+	"github.com/serinth-live/serinth/internal/venue"
+)
+
+// BandPath is embedded in the input of an operation on one band's binding.
+type BandPath struct {
+	BandID uint32 `path:"band_id" minimum:"1"`
+}
+
+type bindInput struct {
+	Idempotent
+	BandPath
+	Body client.BindRequest
+}
+
+type unbindInput struct {
+	Idempotent
+	BandPath
+}
+
+type swapInput struct {
+	Idempotent
+	Body client.SwapRequest
+}
+
+type importBindingsInput struct {
+	Idempotent
+	Body client.BindingImport
+}
+
+type pendingInput struct {
+	Limit int `query:"limit" default:"100" minimum:"0" maximum:"100000"`
+}
+
+type bindingOperations struct {
+	*Server
+	tracker *seating.Tracker
+}
+
+// AddBindingOperations adds binding bands to seats, and the exports of bindings and keys.
+func (s *Server) AddBindingOperations(tracker *seating.Tracker) {
+	o := bindingOperations{s, tracker}
+	Register(s, Operation{Route: "PUT /v1/bindings/{band_id}", ID: "bindBand", Summary: "Put a band in a seat or a standing zone"},
+		func(ctx context.Context, input *bindInput) (*Response[client.Binding], error) {
+			location := venue.NewLocation(input.Body.Section, input.Body.Row, input.Body.Seat)
+			return o.getBindingUnless(s.seating.Bind(ctx, input.IdempotencyKey, input.BandID, location, input.Body.IsReplacing), input.BandID)
+		})
+	Register(s, Operation{Route: "DELETE /v1/bindings/{band_id}", ID: "unbindBand", Summary: "Retire a band"},
+		func(ctx context.Context, input *unbindInput) (*Response[client.Binding], error) {
+			return o.getBindingUnless(s.seating.Unbind(ctx, input.IdempotencyKey, input.BandID), input.BandID)
+		})
+	Register(s, Operation{Route: "POST /v1/bindings/swap", ID: "swapBand", Summary: "Give a new band an old one's seat, and retire the old one"},
+		func(ctx context.Context, input *swapInput) (*Response[client.Binding], error) {
+			return o.getBindingUnless(s.seating.Swap(ctx, input.IdempotencyKey, input.Body.OldBandID, input.Body.NewBandID), input.Body.NewBandID)
+		})
+	Register(s, Operation{Route: "GET /v1/bindings/{band_id}", ID: "getBinding", Summary: "Read a band's seat, linearizably"},
+		func(ctx context.Context, input *BandPath) (*Response[client.Binding], error) {
+			return o.getBindingUnless(s.waitForBindings(ctx), input.BandID)
+		})
+	Register(s, Operation{
+		Route: "POST /v1/bindings", ID: "importBindings", Summary: "Bind the bands of a CSV file as one change", Class: ClassBulk, MaxBodySize: maxVenueBodySize,
+	}, func(ctx context.Context, input *importBindingsInput) (*Response[client.BindingImportResult], error) {
+		options := venue.ImportOptions{Encoding: input.Body.Encoding}
+		rowCount, overriddenCount, err := s.seating.Import(ctx, input.IdempotencyKey, bytes.NewReader(input.Body.CSV), options, input.Body.IsExclusive)
+		return NewResponse(client.BindingImportResult{BoundCount: rowCount - overriddenCount, UnappliedCount: overriddenCount}), err
+	})
+	Register(s, Operation{Route: "POST /v1/bindings/resend", ID: "resendAddresses", Summary: "Broadcast every seated band's address", Class: ClassBulk},
+		func(ctx context.Context, input *Idempotent) (*struct{}, error) {
+			return nil, s.seating.Readdress(ctx, input.IdempotencyKey)
+		})
+	Register(s, Operation{Route: "GET /v1/bindings/pending", ID: "listPendingBindings", Summary: "List the bands that have not reported their newest address"}, o.listPending)
+	s.addBindingExportOperations()
+}
+
+// waitForBindings returns once the table has every change that any hub has acknowledged.
+func (s *Server) waitForBindings(ctx context.Context) error {
+	if err := s.machine.ReadBarrier(ctx); err != nil {
+		return err
+	}
+	return s.seating.WaitForTable(ctx)
+}
+
+func (o bindingOperations) getBindingUnless(err error, bandID uint32) (*Response[client.Binding], error) {
+	if err != nil {
+		return nil, err
+	}
+	var response *Response[client.Binding]
+	o.seating.ReadTable(func(table *seating.Table) {
+		if binding, isKnown := table.FindBinding(bandID); isKnown {
+			response = NewResponse(describeBinding(table, binding, o.tracker.IsPending(binding)))
+		}
+	})
+	if response == nil {
+		return nil, huma.Error404NotFound(fmt.Sprintf("band %d has no seat", bandID))
+	}
+	return response, nil
+}
+
+func (o bindingOperations) listPending(ctx context.Context, input *pendingInput) (*Response[client.PendingBindings], error) {
+	if err := o.waitForBindings(ctx); err != nil {
+		return nil, err
+	}
+	pending, err := o.tracker.WaitForPending(ctx)
+	list := client.PendingBindings{Count: len(pending), Bindings: []client.Binding{}}
+	o.seating.ReadTable(func(table *seating.Table) {
+		for _, binding := range pending[:min(len(pending), input.Limit)] {
+			if current, isKnown := table.FindBinding(binding.BandID); isKnown {
+				list.Bindings = append(list.Bindings, describeBinding(table, current, true))
+			}
+		}
+	})
+	return NewResponse(list), err
+}
+
+func describeBinding(table *seating.Table, binding seating.Binding, isPending bool) client.Binding {
+	described := client.Binding{BandID: binding.BandID, IsRetired: binding.IsRetired(), IsPending: isPending}
+	if binding.Seat != seating.UnknownSeat {
+		location := table.GetVenue().GetLocation(binding.Seat)
+		described.Section, described.Row, described.Seat = location.Section, location.Row, location.Seat
+	}
+	return described
+}
