@@ -17,6 +17,7 @@ type Cluster struct {
 	Leader           string     `json:"leader" doc:"The leader of the control log, or empty"`
 	IsReady          bool       `json:"ready" doc:"A venue is loaded, and every hub, aggregator and gateway is up and has no problem"`
 	Problems         []string   `json:"problems" doc:"Why the cluster is not ready"`
+	Alerts           []Alert    `json:"alerts" doc:"What needs attention, critical ones first; at most 50"`
 	Event            uint32     `json:"event"`
 	ReportIntervalMS int64      `json:"report_interval_ms"`
 	VenueVersion     uint32     `json:"venue_version" doc:"0 until a venue is loaded"`
@@ -25,6 +26,24 @@ type Cluster struct {
 	Clock            Clock      `json:"clock"`
 	Nodes            []Node     `json:"nodes" doc:"Hubs, aggregators and gateways"`
 	Shards           []Shard    `json:"shards"`
+}
+
+// Severity ranks alerts.
+type Severity string
+
+// The severities. In alphabetical order, the more urgent comes first.
+const (
+	SeverityCritical Severity = "critical" // The show is affected, or one more failure would affect it.
+	SeverityWarning  Severity = "warning"
+)
+
+// Alert is a fault in plain words, with what to do about it.
+type Alert struct {
+	Name     string   `json:"name" doc:"The kind of alert, which the runbook lists"`
+	Severity Severity `json:"severity" enum:"critical,warning"`
+	Node     string   `json:"node,omitempty"`
+	Message  string   `json:"message"`
+	Action   string   `json:"action"`
 }
 
 // Node is the state of one hub, aggregator or gateway.

@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"io"
 	"iter"
+	"strconv"
 	"time"
 )
 
@@ -20,20 +21,30 @@ const (
 // StreamTotals yields the current event's totals until the loop ends, and moves to another hub when
 // its hub fails or falls silent. The last pair has an error if ctx ends or a hub refuses the request.
 func (c *Client) StreamTotals(ctx context.Context) iter.Seq2[Totals, error] {
-	return func(yield func(Totals, error) bool) {
+	return streamEvents[Totals](ctx, c, "/v1/totals/stream")
+}
+
+// StreamLeaderboard yields the current event's limit highest bands, at most 100, as [Client.StreamTotals] does totals.
+func (c *Client) StreamLeaderboard(ctx context.Context, limit int) iter.Seq2[Leaderboard, error] {
+	return streamEvents[Leaderboard](ctx, c, "/v1/leaderboard/stream?limit="+strconv.Itoa(limit))
+}
+
+func streamEvents[T any](ctx context.Context, c *Client, path string) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
 		for hub := int(c.preferredHub.Load()); ; hub = (hub + 1) % len(c.options.URLs) {
-			err := c.readEvents(ctx, hub, "/v1/totals/stream", func(data []byte) (bool, error) {
-				var totals Totals
-				if err := json.Unmarshal(data, &totals); err != nil {
+			err := c.readEvents(ctx, hub, path, func(data []byte) (bool, error) {
+				var event T
+				if err := json.Unmarshal(data, &event); err != nil {
 					return false, err
 				}
-				return yield(totals, nil), nil
+				return yield(event, nil), nil
 			})
 			if err == nil {
 				return
 			}
 			if IsRefusal(err) || c.isSingleAttempt || !sleepUnlessDone(ctx, minRetryDelay) {
-				yield(Totals{}, cmp.Or(ctx.Err(), err))
+				var zero T
+				yield(zero, cmp.Or(ctx.Err(), err))
 				return
 			}
 		}

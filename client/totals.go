@@ -38,6 +38,7 @@ type SectionTotals struct {
 type Leaderboard struct {
 	Event   uint32             `json:"event"`
 	Entries []LeaderboardEntry `json:"entries"`
+	IsStale bool               `json:"stale,omitempty" doc:"Only in the stream: a read failed, and this is the last leaderboard that was read"`
 }
 
 // LeaderboardEntry is one band of a [Leaderboard].

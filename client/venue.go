@@ -25,13 +25,22 @@ type ImportOptions struct {
 	Stage           *[2]float64 `json:"stage,omitempty" doc:"x and y of the stage, in the seat file's coordinates. Default: the centre"`
 }
 
-// VenueRequest replaces the venue. It has either both CSV files or Encoded.
+// VenueRequest replaces the venue. It has either both CSV files, as text or as bytes, or Encoded.
 type VenueRequest struct {
-	SeatsCSV    string        `json:"seats_csv,omitempty" doc:"Columns section,row,seat,x,y and optionally z and band_id"`
-	GatewaysCSV string        `json:"gateways_csv,omitempty" doc:"Columns gateway_id,x,y and optionally z"`
-	Import      ImportOptions `json:"import,omitzero" required:"false"`
-	Encoded     []byte        `json:"encoded,omitempty" doc:"The binary form that GET /v1/venue/encoded returns"`
-	Radio       RadioModel    `json:"radio,omitzero" required:"false" doc:"Default: 100 m, 5% loss, 4,000 kbit/s"`
+	SeatsCSV     string        `json:"seats_csv,omitempty" doc:"Columns section,row,seat,x,y and optionally z and band_id"`
+	GatewaysCSV  string        `json:"gateways_csv,omitempty" doc:"Columns gateway_id,x,y and optionally z"`
+	SeatsFile    []byte        `json:"seats_file,omitempty" doc:"The seat file in any encoding, instead of seats_csv"`
+	GatewaysFile []byte        `json:"gateways_file,omitempty" doc:"The gateway file in any encoding, instead of gateways_csv"`
+	Import       ImportOptions `json:"import,omitzero" required:"false"`
+	Encoded      []byte        `json:"encoded,omitempty" doc:"The binary form that GET /v1/venue/encoded returns"`
+	Radio        RadioModel    `json:"radio,omitzero" required:"false" doc:"Default: 100 m, 5% loss, 4,000 kbit/s"`
+}
+
+// Gateway is the position of a gateway, in metres.
+type Gateway struct {
+	ID string  `json:"id"`
+	X  float64 `json:"x"`
+	Y  float64 `json:"y"`
 }
 
 // Venue summarises the cluster's venue.
@@ -40,6 +49,7 @@ type Venue struct {
 	Hash         string     `json:"hash" doc:"SHA-256 of the binary form"`
 	SeatCount    int        `json:"seat_count"`
 	GatewayCount int        `json:"gateway_count"`
+	Gateways     []Gateway  `json:"gateways" doc:"Entry N is the node gateway/N"`
 	Sections     []string   `json:"sections"`
 	BoundsM      [4]float64 `json:"bounds_m" doc:"min_x, min_y, max_x, max_y"`
 	Radio        RadioModel `json:"radio"`

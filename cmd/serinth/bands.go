@@ -16,7 +16,7 @@ func init() { registerCommand(newBandsCommand) }
 func newBandsCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "bands", Short: "Bind bands to seats, provision them, and put them to sleep"}
 	cmd.AddCommand(
-		newBindCommand(), newBindingImportCommand(), newPendingCommand(), newKeysCommand(),
+		newBindCommand(), newBindingImportCommand(), newPendingCommand(), newKeysCommand(), newReadinessCommand(),
 		newBindingCommand("show BAND", "Print a band's seat", 1, func(cmd *cobra.Command, api *client.Client, bandIDs []uint32) (client.Binding, error) {
 			return api.GetBinding(cmd.Context(), bandIDs[0])
 		}),
@@ -117,6 +117,25 @@ func newPendingCommand() *cobra.Command {
 			if fmt.Fprintf(w, "%d bands are pending.\n", pending.Count); len(pending.Bindings) > 0 {
 				printBindings(w, pending.Bindings...)
 			}
+		}, err
+	})
+}
+
+func newReadinessCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "readiness", Short: "Count the seated bands that are ready, and list the sections with any that are not", Args: cobra.NoArgs}
+	return newOperatorCommand(cmd, func(cmd *cobra.Command, api *client.Client, _ []string) (any, func(io.Writer), error) {
+		survey, err := api.GetSurvey(cmd.Context())
+		return survey, func(w io.Writer) {
+			printRow := func(name string, c client.SurveyCounts) {
+				fmt.Fprintf(w, "%s\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d%%\n", name, c.Seats, c.Bound, c.Ready, c.Bound-c.Seen, c.Silent, c.LowBattery, c.Pending, c.PlayedPercent)
+			}
+			fmt.Fprintln(w, "SECTION\tSEATS\tBOUND\tREADY\tNEVER SEEN\tSILENT\tLOW BATTERY\tOLD ADDRESS\tPLAYED")
+			for _, section := range survey.Sections {
+				if section.Ready < section.Bound {
+					printRow(quoteIfUnprintable(section.Section), section.SurveyCounts)
+				}
+			}
+			printRow("(all)", survey.Total)
 		}, err
 	})
 }

@@ -53,6 +53,7 @@ func printCluster(w io.Writer, cluster client.Cluster) {
 	fmt.Fprintf(w, "Ready\t%t (according to %s)\nLeader\t%s\nEvent\t%d\nVenue version\t%d\n",
 		cluster.IsReady, cluster.Hub, cmp.Or(cluster.Leader, "none"), cluster.Event, cluster.VenueVersion)
 	fmt.Fprintf(w, "Clock\tmaster %s, epoch %d\n", cmp.Or(cluster.Clock.Master, "none"), cluster.Clock.Epoch)
+	fmt.Fprintf(w, "Mode\t%s\n", cluster.Mode)
 	ledShardCounts := map[string]int{}
 	for _, shard := range cluster.Shards {
 		ledShardCounts[shard.Leader]++
@@ -78,4 +79,7 @@ func printCluster(w io.Writer, cluster client.Cluster) {
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", node.Name, node.Address, role, state)
 	}
 	fmt.Fprintf(w, "%d gateways\t\t\tok\n", healthyGatewayCount)
+	for _, alert := range cluster.Alerts {
+		fmt.Fprintf(w, "\n%s: %s\n  %s\n", strings.ToUpper(string(alert.Severity)), quoteIfUnprintable(alert.Message), alert.Action)
+	}
 }

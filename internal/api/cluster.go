@@ -49,7 +49,7 @@ func (s *Server) AddClusterOperations(health Health, clock *venueclock.Service) 
 			return nil, fmt.Errorf("encode status: %w", err)
 		}
 		cluster := s.describeCluster(statuses)
-		cluster.Clock = describeClock(clock.GetStatus())
+		cluster.Clock, cluster.Alerts = describeClock(clock.GetStatus()), s.listAlerts(&cluster)
 		return NewResponse(cluster), nil
 	})
 }

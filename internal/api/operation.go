@@ -25,6 +25,8 @@ const (
 	ClassBulk
 	// ClassStream is for responses that last until the client leaves.
 	ClassStream
+	// ClassPicture is for streams of frames, each of which takes much bandwidth.
+	ClassPicture
 	// ClassEmergency is for the evacuation, which must get in while commands wait for a quorum.
 	ClassEmergency
 	classCount
@@ -40,6 +42,7 @@ var classLimits = [classCount]struct {
 	ClassCommand:   {256, 5 * time.Second},
 	ClassBulk:      {8, 2 * time.Minute},
 	ClassStream:    {1024, 0},
+	ClassPicture:   {16, 0},
 	ClassEmergency: {64, 5 * time.Second},
 }
 

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -38,10 +39,12 @@ type Server struct {
 	mux     *http.ServeMux
 	api     huma.API
 	// pages answers the requests that match no operation.
-	pages     http.Handler
-	pools     [classCount]chan struct{}
-	responses *prometheus.CounterVec
-	refusals  *prometheus.CounterVec
+	pages      http.Handler
+	lastSurvey atomic.Pointer[survey]
+	rises      riseDetector
+	pools      [classCount]chan struct{}
+	responses  *prometheus.CounterVec
+	refusals   *prometheus.CounterVec
 }
 
 // NewServer returns a server with the operations that need only the control machine.
@@ -51,6 +54,7 @@ func NewServer(env *platform.Environment, machine *control.Machine, seating *sea
 		env:     env,
 		machine: machine,
 		seating: seating,
+		rises:   riseDetector{samples: map[string]counterSample{}},
 		mux:     http.NewServeMux(),
 		responses: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "serinth_api_responses_total",

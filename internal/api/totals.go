@@ -57,7 +57,7 @@ func (s *Server) AddTotalsOperations(reader TotalsReader) {
 	Register(s, Operation{Route: "GET /v1/bands/{id}", ID: "getBand", Summary: "Read one band"}, o.getBand)
 	Register(s, Operation{Route: "POST /v1/bands/query", ID: "queryBands", Summary: "Read many bands", IsReadOnly: true}, o.queryBands)
 	o.addExportOperation()
-	o.addStreamOperation()
+	o.addStreamOperations()
 }
 
 // resolveEvent replaces [client.CurrentEvent] with its number, and refuses an event that has not started.

@@ -1,10 +1,12 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"strings"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -63,31 +65,50 @@ func (s *Server) putVenue(ctx context.Context, input *putVenueInput) (*Response[
 }
 
 func parseVenue(request client.VenueRequest) (*venue.Venue, error) {
+	seats, seatsName := selectFile("seats", request.SeatsCSV, request.SeatsFile)
+	gateways, gatewaysName := selectFile("gateways", request.GatewaysCSV, request.GatewaysFile)
 	switch {
-	case request.Encoded != nil && request.SeatsCSV == "" && request.GatewaysCSV == "":
+	case request.Encoded != nil && seats == nil && gateways == nil:
 		v, err := venue.Decode(request.Encoded)
 		if err != nil {
 			return nil, fmt.Errorf("encoded: %w", err)
 		}
 		return v, nil
-	case request.Encoded == nil && request.SeatsCSV != "" && request.GatewaysCSV != "":
-		v, err := venue.ParseSeats("seats_csv", strings.NewReader(request.SeatsCSV), venue.ImportOptions(request.Import))
+	case request.SeatsCSV != "" && request.SeatsFile != nil, request.GatewaysCSV != "" && request.GatewaysFile != nil:
+		return nil, errors.New("a file is given both as text and as bytes")
+	case request.Encoded == nil && seats != nil && gateways != nil:
+		v, err := venue.ParseSeats(seatsName, seats, venue.ImportOptions(request.Import))
 		if err != nil {
 			return nil, err
 		}
-		v.Gateways, err = venue.ParseGateways("gateways_csv", strings.NewReader(request.GatewaysCSV), venue.ImportOptions(request.Import))
+		v.Gateways, err = venue.ParseGateways(gatewaysName, gateways, venue.ImportOptions(request.Import))
 		return v, err
 	default:
-		return nil, errors.New("expected either seats_csv and gateways_csv, or encoded")
+		return nil, errors.New("expected either the seats and the gateways (seats_csv and gateways_csv, or seats_file and gateways_file), or encoded")
 	}
 }
 
+// selectFile returns the form in which the request has a file, or nil, and the name of that field.
+func selectFile(prefix, text string, data []byte) (io.Reader, string) {
+	if text != "" {
+		return strings.NewReader(text), prefix + "_csv"
+	} else if data != nil {
+		return bytes.NewReader(data), prefix + "_file"
+	}
+	return nil, ""
+}
+
 func describeVenue(state control.VenueState, v *venue.Venue) client.Venue {
+	gateways := make([]client.Gateway, len(v.Gateways))
+	for index, gateway := range v.Gateways {
+		gateways[index] = client.Gateway{ID: gateway.ID, X: venue.ToMeters(gateway.X), Y: venue.ToMeters(gateway.Y)}
+	}
 	return client.Venue{
 		Version:      state.Version,
 		Hash:         state.Hash.String(),
 		SeatCount:    len(v.Seats),
 		GatewayCount: len(v.Gateways),
+		Gateways:     gateways,
 		Sections:     v.Sections,
 		BoundsM:      v.GetBounds().GetMeters(),
 		Radio:        client.RadioModel(state.Radio),

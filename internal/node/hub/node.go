@@ -92,6 +92,7 @@ func newNode(env *platform.Environment) (*node, error) {
 	n.api.AddCueOperations(n.playback)
 	n.api.AddFrameOperations(n.playback, &n.renderers, clock)
 	n.api.AddTotalsOperations(n.totals)
+	n.api.AddSurveyOperations(n.totals, clock.Read)
 	n.contests = contest.NewService(machine, n.totals, clock.Read, env.Logger)
 	n.api.AddEventOperations(n.totals)
 	n.api.AddContestOperations(n.contests)
