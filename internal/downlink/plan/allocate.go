@@ -23,7 +23,7 @@ type searchOptions struct {
 	burstLength float64
 }
 
-var defaultSearch = searchOptions{stepsPerCell: 400, maxStepCount: 3_000_000, initialTolerance: 0.3, burstLength: 4}
+var defaultSearch = searchOptions{stepsPerCell: 400, maxStepCount: 1_500_000, initialTolerance: 0.3, burstLength: 4}
 
 // allocator minimises the sum of the groups' costs by threshold accepting (Dueck and Scheuer, 1990).
 // A cell is one slot of one transmitter. Steps that change nothing in cost matter: they pass spare
