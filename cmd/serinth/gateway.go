@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"runtime"
@@ -9,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/serinth-live/serinth/internal/config"
+	"github.com/serinth-live/serinth/internal/downlink/feed"
 	"github.com/serinth-live/serinth/internal/node/gateway"
 	"github.com/serinth-live/serinth/internal/platform"
 	"github.com/serinth-live/serinth/internal/sim/radiolink"
@@ -21,9 +23,16 @@ func init() { registerCommand(newGatewayCommand) }
 
 func newGatewayCommand() *cobra.Command {
 	var hasNoRadio bool
+	var feedTransport string
 	cmd := newNodeCommand(config.RoleGateway, "Run a radio gateway", func(ctx context.Context, env *platform.Environment, w *world.World) error {
 		if hasNoRadio == (w != nil) {
 			return exitError{exitCodeBadInput, errors.New("this build has no driver for radio hardware; give either --sim or --no-radio")}
+		}
+		if w != nil {
+			feedTransport = cmp.Or(feedTransport, string(w.Scenario.Cluster.FeedTransport))
+		}
+		if err := feed.Transport(feedTransport).Validate(); err != nil {
+			return exitError{exitCodeBadInput, err}
 		}
 		// A gateway's work comes in short bursts. A second thread would only be woken to find nothing to do.
 		runtime.GOMAXPROCS(1)
@@ -34,11 +43,12 @@ func newGatewayCommand() *cobra.Command {
 		group, ctx := errgroup.WithContext(ctx)
 		group.Go(func() error { return link.Run(ctx) })
 		group.Go(func() error {
-			return gateway.Run(ctx, env, gateway.Options{Radio: link, Observer: link, FeedTransport: w.Scenario.Cluster.FeedTransport})
+			return gateway.Run(ctx, env, gateway.Options{Radio: link, Observer: link, FeedTransport: feed.Transport(feedTransport)})
 		})
 		return group.Wait()
 	})
 	cmd.Flags().BoolVar(&hasNoRadio, "no-radio", false, "run everything but the radio, to test the wired network: nothing is transmitted or heard")
+	cmd.Flags().StringVar(&feedTransport, "feed-transport", "", "stream (the default), or datagrams for a backhaul that loses over 5% of its packets")
 	return cmd
 }
 

@@ -1,7 +1,6 @@
 package feed
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"math/bits"
@@ -56,7 +55,7 @@ type subscription struct {
 // NewClient returns a client that feeds sink from the hubs that getHubs lists, in the same order on every gateway.
 func NewClient(env *platform.Environment, endpoint *transport.Endpoint, getHubs func() []config.Member, sink Sink, feedTransport Transport) *Client {
 	c := &Client{
-		network: env.Network, transport: cmp.Or(feedTransport, TransportStream),
+		network: env.Network, transport: feedTransport,
 		endpoint: endpoint, getHubs: getHubs, sink: sink, subscriptions: map[config.Member]*subscription{},
 	}
 	// Until a schedule gives the region, any value that spreads the gateways over the hubs will do.
@@ -139,7 +138,7 @@ func (c *Client) updateSubscriptions(ctx context.Context, streams *sync.WaitGrou
 
 func (c *Client) maintainSubscription(ctx context.Context, hub config.Member, s *subscription) {
 	service, receive := serviceName, c.receiveMessages
-	if c.transport != TransportStream {
+	if c.transport == TransportDatagrams {
 		service, receive = datagramServiceName, c.receiveWithDatagrams
 	}
 	c.endpoint.Maintain(ctx, hub, service, func(_ context.Context, conn *transport.Conn) error { return receive(conn, s) })

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
-	"slices"
 )
 
 // Transport selects how frames travel from hubs to a gateway. The stream always carries everything else.
@@ -17,18 +16,17 @@ const (
 	// TransportStream is the default, and the zero value selects it. It is the cheapest and loses
 	// nothing, but on a lossy link a cue's first frames wait behind retransmissions.
 	TransportStream Transport = "stream"
-	// TransportDatagrams never waits, but loses what both feeds lose and takes 30 times as many system calls.
+	// TransportDatagrams keeps the picture whole when every gateway's link loses 15% of its packets,
+	// where streams tear it at each cue. It is off by default because it gains nothing up to 5% loss
+	// or on a single bad link, costs hubs 40% more CPU, and needs gateways to accept UDP on any port.
+	// Turn it on for a wireless backhaul.
 	TransportDatagrams Transport = "datagrams"
-	// TransportBoth adds datagram copies of the frames that are about to be handed off. It is off
-	// by default because gateways must then accept UDP from the hubs on any port. Turn it on if the
-	// links of many gateways lose packets at once, as on a wireless backhaul.
-	TransportBoth Transport = "both"
 )
 
 // Validate checks that t is a known transport or empty.
 func (t Transport) Validate() error {
-	if !slices.Contains([]Transport{"", TransportStream, TransportDatagrams, TransportBoth}, t) {
-		return fmt.Errorf("feed transport is %q, expected stream, datagrams or both", t)
+	if t != "" && t != TransportStream && t != TransportDatagrams {
+		return fmt.Errorf("feed transport is %q, expected stream or datagrams", t)
 	}
 	return nil
 }
@@ -36,7 +34,7 @@ func (t Transport) Validate() error {
 // On the datagram service, the gateway sends one request:
 //
 //	0      2     18
-//	| port | key | transport (text) |
+//	| port | key |
 //
 // A datagram is a frame message with some of the frame's packets, sealed by AES-GCM with a random nonce.
 const (
@@ -50,21 +48,19 @@ const (
 )
 
 type datagramRequest struct {
-	port      uint16
-	key       [datagramKeySize]byte
-	transport Transport
+	port uint16
+	key  [datagramKeySize]byte
 }
 
 func appendDatagramRequest(dst []byte, r datagramRequest) []byte {
-	return append(append(binary.LittleEndian.AppendUint16(dst, r.port), r.key[:]...), r.transport...)
+	return append(binary.LittleEndian.AppendUint16(dst, r.port), r.key[:]...)
 }
 
 func parseDatagramRequest(payload []byte) (datagramRequest, error) {
-	if len(payload) < 2+datagramKeySize {
+	if len(payload) != 2+datagramKeySize {
 		return datagramRequest{}, errMalformed
 	}
-	r := datagramRequest{binary.LittleEndian.Uint16(payload), [datagramKeySize]byte(payload[2:]), Transport(payload[2+datagramKeySize:])}
-	return r, r.transport.Validate()
+	return datagramRequest{binary.LittleEndian.Uint16(payload), [datagramKeySize]byte(payload[2:])}, nil
 }
 
 func newDatagramCipher(key [datagramKeySize]byte) (cipher.AEAD, error) {

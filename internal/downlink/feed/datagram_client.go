@@ -21,7 +21,7 @@ func (c *Client) receiveWithDatagrams(conn *transport.Conn, s *subscription) err
 	defer receiver.Wait()
 	defer socket.Close()
 	address, addressErr := netip.ParseAddrPort(socket.LocalAddr().String())
-	request := datagramRequest{port: address.Port(), transport: c.transport}
+	request := datagramRequest{port: address.Port()}
 	_, keyErr := rand.Read(request.key[:])
 	aead, cipherErr := newDatagramCipher(request.key)
 	if err := errors.Join(addressErr, keyErr, cipherErr); err != nil {

@@ -8,27 +8,23 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/serinth-live/serinth/internal/transport"
 )
 
-const (
-	// urgentTime is how near its hand-off a frame must be for TransportBoth to send it as datagrams
-	// too. Later frames have time for a retransmission timeout.
-	urgentTime = 300 * time.Millisecond
-	// idleFrameInterval keeps the stream alive while all frames travel as datagrams.
-	idleFrameInterval = 15
-)
+// idleFrameInterval is how often an idle message keeps the stream alive while frames travel as datagrams.
+const idleFrameInterval = 15
 
 // datagramWriter sends frame messages as datagrams, and passes the others to a stream.
 type datagramWriter struct {
-	server    *Server
-	stream    messageWriter
-	transport Transport
-	socket    net.PacketConn
-	address   net.Addr
-	cipher    cipher.AEAD
-	part      [maxPartSize]byte
-	datagram  [maxDatagramSize]byte
+	errors   prometheus.Counter
+	stream   messageWriter
+	socket   net.PacketConn
+	address  net.Addr
+	cipher   cipher.AEAD
+	part     [maxPartSize]byte
+	datagram [maxDatagramSize]byte
 }
 
 func (s *Server) serveDatagramSubscriber(ctx context.Context, conn *transport.Conn) error {
@@ -53,7 +49,7 @@ func (s *Server) serveDatagramSubscriber(ctx context.Context, conn *transport.Co
 	}
 	defer socket.Close()
 	return s.serveSubscriber(ctx, conn, &datagramWriter{
-		server: s, stream: conn, transport: request.transport, socket: socket, cipher: aead,
+		errors: s.datagramErrors, stream: conn, socket: socket, cipher: aead,
 		address: net.UDPAddrFromAddrPort(netip.AddrPortFrom(peerIP, request.port)),
 	})
 }
@@ -61,21 +57,16 @@ func (s *Server) serveDatagramSubscriber(ctx context.Context, conn *transport.Co
 // Write implements messageWriter for messages of one part.
 func (w *datagramWriter) Write(kind byte, parts ...[]byte) {
 	frame, err := parseFrame(parts[0])
-	switch {
-	case kind != kindFrame || err != nil:
+	if kind != kindFrame || err != nil {
 		w.stream.Write(kind, parts...)
 		return
-	case w.transport != TransportDatagrams:
-		w.stream.Write(kind, parts...)
-		if GetHandoffTime(frame.Number).Sub(w.server.clock.Read().Time) > urgentTime {
-			return
-		}
-	case frame.Number%idleFrameInterval == 0:
+	}
+	if frame.Number%idleFrameInterval == 0 {
 		w.stream.Write(kindIdle)
 	}
 	for part := range splitFrame(frame, &w.part) {
 		if _, err := w.socket.WriteTo(w.cipher.Seal(w.datagram[:0], nil, part, nil), w.address); err != nil {
-			w.server.datagramErrors.Inc()
+			w.errors.Inc()
 		}
 	}
 }

@@ -32,23 +32,19 @@ func TestSplitFrameKeepsEveryPacket(t *testing.T) {
 	}
 }
 
-func TestDatagramTransportsDeliverFrames(t *testing.T) {
-	for _, feedTransport := range []Transport{TransportDatagrams, TransportBoth} {
-		t.Run(string(feedTransport), func(t *testing.T) {
-			t.Parallel()
-			cluster, sink := transporttest.NewCluster(t, 1, 1), &testSink{}
-			env := cluster.NewEnvironment("hub/0")
-			endpoint, _ := transporttest.StartEndpoint(t, env)
-			server := NewServer(env, endpoint, testClock{time.Now()}, func() []config.Member { return cluster.Hubs })
-			server.SetProgram(t.Context(), &Program{Picture: &testPicture{}, Encoder: newTestEncoder(t, 1)})
-			startClient(t, cluster, sink, feedTransport)
-			waitUntil(t, "the schedule and frames have arrived", func() bool {
-				sink.mutex.Lock()
-				defer sink.mutex.Unlock()
-				return sink.schedule.PacketCount == 3 && sink.hasPartialFrame && sink.hasWholeFrame == (feedTransport == TransportBoth)
-			})
-		})
-	}
+func TestFramesArriveAsDatagrams(t *testing.T) {
+	t.Parallel()
+	cluster, sink := transporttest.NewCluster(t, 1, 1), &testSink{}
+	env := cluster.NewEnvironment("hub/0")
+	endpoint, _ := transporttest.StartEndpoint(t, env)
+	server := NewServer(env, endpoint, testClock{time.Now()}, func() []config.Member { return cluster.Hubs })
+	server.SetProgram(t.Context(), &Program{Picture: &testPicture{}, Encoder: newTestEncoder(t, 1)})
+	startClient(t, cluster, sink, TransportDatagrams)
+	waitUntil(t, "the schedule and parts of frames have arrived", func() bool {
+		sink.mutex.Lock()
+		defer sink.mutex.Unlock()
+		return sink.schedule.PacketCount == 3 && sink.hasPartialFrame && !sink.hasWholeFrame
+	})
 }
 
 func TestDatagramWithWrongKeyIsCountedAndIgnored(t *testing.T) {
@@ -73,7 +69,7 @@ func TestDatagramWithWrongKeyIsCountedAndIgnored(t *testing.T) {
 }
 
 func FuzzParseDatagramRequest(f *testing.F) {
-	valid := appendDatagramRequest(nil, datagramRequest{port: 9, transport: TransportBoth})
+	valid := appendDatagramRequest(nil, datagramRequest{port: 9})
 	f.Add(valid)
 	f.Add(valid[:10])
 	f.Fuzz(func(t *testing.T, payload []byte) {
