@@ -75,6 +75,9 @@ func (s *Server) describeCluster(statuses map[config.Name]control.NodeStatus) cl
 		cluster.Problems = append(cluster.Problems, "no venue is loaded")
 	}
 	for _, member := range members {
+		if view.IsRemoved(member.Name) {
+			continue
+		}
 		node := describeNode(member, view.IsVoter(member.Name), statuses)
 		cluster.Nodes = append(cluster.Nodes, node)
 		for _, problem := range node.Problems {

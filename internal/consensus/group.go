@@ -56,13 +56,15 @@ func (h *Host) AddGroup(options GroupOptions) (*Group, error) {
 }
 
 // RemoveGroup stops the replica and deletes its data. For a replica that is still a member, that equals the loss of its disk.
-func (h *Host) RemoveGroup(id GroupID) error {
+func (h *Host) RemoveGroup(id GroupID) {
 	h.storageMutex.Lock()
 	defer h.storageMutex.Unlock()
 	if !h.updateNode(func() { h.node.RemoveGroup(id); delete(h.groups, id) }) {
-		return ErrStopped
+		return
 	}
-	return h.store.RemoveSnapshot(id)
+	if err := h.store.RemoveSnapshot(id); err != nil {
+		h.env.Logger.Warn("the removed group will be opened again at the next start", "group", id, "error", err)
+	}
 }
 
 // GetGroup returns nil if this node has no replica of the group.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/serinth-live/serinth/internal/config"
 	"github.com/serinth-live/serinth/internal/consensus/core"
 	"github.com/serinth-live/serinth/internal/consensus/logstore"
 	"github.com/serinth-live/serinth/internal/platform"
@@ -85,7 +84,7 @@ func (g *Group) TakeBackup(ctx context.Context) (Backup, error) {
 // RestoredGroup is the initial state of a group that continues from a backup.
 type RestoredGroup struct {
 	Backup
-	Voters, Learners []config.Name
+	Membership
 }
 
 // WriteRestoredGroups fills an empty data directory. Every replica of a group must get the same state.

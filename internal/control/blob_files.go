@@ -72,13 +72,17 @@ func (f *blobFiles) write(hash Hash, data []byte) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.lastUsedAt[hash.getFileName()] = f.env.Clock.Now()
-	if err := f.env.FS.MkdirAll(blobDirectory); err != nil {
+	return writeBlobFile(f.env.FS, hash, data)
+}
+
+func writeBlobFile(fileSystem platform.FS, hash Hash, data []byte) error {
+	if err := fileSystem.MkdirAll(blobDirectory); err != nil {
 		return err
 	}
-	if err := platform.ReplaceFile(f.env.FS, hash.getFileName(), data); err != nil {
+	if err := platform.ReplaceFile(fileSystem, hash.getFileName(), data); err != nil {
 		return err
 	}
-	return f.env.FS.SyncDirectory(".")
+	return fileSystem.SyncDirectory(".")
 }
 
 // removeUnused deletes the files that have been neither written nor referenced for retention.

@@ -90,16 +90,20 @@ func (m *blobMaintenance) findReferences() ([]Hash, error) {
 			if err != nil {
 				return nil, err
 			}
-			references = sectionReferences{changed: changed}
-			for _, match := range hashPattern.FindAllSubmatch(data, -1) {
-				var hash Hash
-				if hash.UnmarshalText(match[1]) == nil && !hash.IsZero() {
-					references.hashes = append(references.hashes, hash)
-				}
-			}
+			references = sectionReferences{hashes: findHashes(data), changed: changed}
 			m.references[name] = references
 		}
 		hashes = append(hashes, references.hashes...)
 	}
 	return hashes, nil
+}
+
+func findHashes(section []byte) (hashes []Hash) {
+	for _, match := range hashPattern.FindAllSubmatch(section, -1) {
+		var hash Hash
+		if hash.UnmarshalText(match[1]) == nil && !hash.IsZero() {
+			hashes = append(hashes, hash)
+		}
+	}
+	return hashes
 }

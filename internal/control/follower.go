@@ -59,14 +59,14 @@ type Follower struct {
 	view      *Value[*View]
 }
 
-// NewFollower returns a follower whose view is that of the node's configuration.
+// NewFollower returns a follower whose view has the last membership that the node saw.
 func NewFollower(env *platform.Environment, endpoint *transport.Endpoint) *Follower {
 	return &Follower{
 		Evacuation: newEvacuationLatch(),
 		env:        env,
 		endpoint:   endpoint,
 		status:     NewValue[*statusMessage](nil),
-		view:       NewValue(NewInitialView(env.Config.Cluster)),
+		view:       NewValue(loadInitialView(env)),
 	}
 }
 
@@ -90,6 +90,7 @@ func (f *Follower) Run(ctx context.Context, getStatus func() Status) error {
 	ticker := time.NewTicker(StatusInterval)
 	defer ticker.Stop()
 	streams := map[config.Member]context.CancelFunc{}
+	savedIndex := f.GetView().Index
 	for {
 		view, changed := f.view.Watch()
 		voters := view.GetVoters()
@@ -108,6 +109,9 @@ func (f *Follower) Run(ctx context.Context, getStatus func() Status) error {
 		}
 		if err := f.publishStatus(getStatus()); err != nil {
 			f.env.Logger.Error("cannot encode node status", "error", err)
+		}
+		if view.Index != savedIndex && saveMembership(f.env.FS, view.Membership) == nil { // A failure is retried at the next tick.
+			savedIndex = view.Index
 		}
 		select {
 		case <-ctx.Done():

@@ -45,6 +45,7 @@ type Machine struct {
 	sections  map[string]section
 	commands  map[string]func(json.RawMessage, Meta) (json.RawMessage, error)
 
+	membershipCommands
 	eventCommands
 	venueCommands
 	setMode          *Command[radio.Mode, struct{}]
@@ -82,7 +83,7 @@ func NewMachine(env *platform.Environment, endpoint *transport.Endpoint) *Machin
 			Help: "Control log entries that this hub applied, by outcome.",
 		}, []string{"outcome"}),
 	}
-	m.Membership = NewSection(m, "membership", NewInitialMembership(env.Config.Cluster))
+	m.registerMembership()
 	m.registerEvent()
 	m.registerVenue()
 	m.registerMode()

@@ -18,7 +18,12 @@ type Membership struct {
 	Voters      []config.Name   `json:"voters"`
 	Aggregators []config.Member `json:"aggregators"`
 	// Shards holds each shard's replicas, in order of preference for leadership.
+	// During a transition it is the target.
 	Shards [][]config.Name `json:"shards"`
+	// Transition is nil unless a change is in progress.
+	Transition *Transition `json:"transition,omitempty"`
+	// Removed lists the nodes whose certificates are refused.
+	Removed []config.Name `json:"removed,omitempty"`
 }
 
 // NewInitialMembership returns the membership of a new cluster.

@@ -39,14 +39,15 @@ type streamService struct {
 
 // Endpoint is one node's listener and dialer.
 type Endpoint struct {
-	env        *platform.Environment
-	listener   net.Listener
-	tlsConfig  *tls.Config
-	services   sync.Map // service name to streamService
-	mux        *http.ServeMux
-	httpClient *http.Client
-	isAdmitted atomic.Pointer[func(config.Name) bool]
-	refusals   *prometheus.CounterVec
+	env             *platform.Environment
+	listener        net.Listener
+	tlsConfig       *tls.Config
+	services        sync.Map // service name to streamService
+	acceptedStreams sync.Map // set of *Conn
+	mux             *http.ServeMux
+	httpClient      *http.Client
+	isAdmitted      atomic.Pointer[func(config.Name) bool]
+	refusals        *prometheus.CounterVec
 }
 
 // Listen opens the node's port. A node without a listen address gets an endpoint that only dials.
@@ -85,9 +86,16 @@ func Listen(env *platform.Environment) (*Endpoint, error) {
 // Name returns the name of the local node.
 func (e *Endpoint) Name() config.Name { return e.env.Config.Name }
 
-// SetAdmission makes the endpoint refuse new streams and calls from peers for which isAdmitted
-// returns false, such as removed members, although their certificates are valid.
-func (e *Endpoint) SetAdmission(isAdmitted func(config.Name) bool) { e.isAdmitted.Store(&isAdmitted) }
+// SetAdmission makes the endpoint refuse streams and calls from peers for which isAdmitted returns
+// false, such as removed members, although their certificates are valid. It closes their open streams.
+func (e *Endpoint) SetAdmission(isAdmitted func(config.Name) bool) {
+	e.isAdmitted.Store(&isAdmitted)
+	for stream := range e.acceptedStreams.Range {
+		if conn := stream.(*Conn); !isAdmitted(conn.peer) {
+			conn.Close()
+		}
+	}
+}
 
 // HandleStream serves service to peers with one of roles. The connection is closed
 // when handle returns or the endpoint stops.
@@ -157,6 +165,8 @@ func (e *Endpoint) serveConnection(ctx context.Context, socket net.Conn, handsha
 		httpConnections.add(stream)
 	default:
 		conn := newConn(stream)
+		e.acceptedStreams.Store(conn, nil)
+		defer e.acceptedStreams.Delete(conn)
 		if err := e.runStream(ctx, conn, e.dispatchStream); err != nil && ctx.Err() == nil {
 			e.env.Logger.Debug("stream ended", "peer", conn.peer, "error", err)
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/serinth-live/serinth/internal/consensus"
 	"github.com/serinth-live/serinth/internal/control"
+	"github.com/serinth-live/serinth/internal/membership"
 	"github.com/serinth-live/serinth/internal/platform"
 	"github.com/serinth-live/serinth/internal/transport"
 	"github.com/serinth-live/serinth/internal/uplink/ingest"
@@ -49,7 +50,9 @@ func runServices(ctx context.Context, env *platform.Environment, endpoint *trans
 	}
 	server := ingest.NewServer(env, endpoint, replicas)
 	totals.Serve(endpoint, replicas)
+	membership.Serve(endpoint, replicas.Host.GetGroups)
 	group.Go(func() error { return replicas.Run(ctx) })
+	group.Go(func() error { return replicas.FollowShardMap(ctx, endpoint, follower.Changed) })
 	group.Go(func() error { return server.Run(ctx) })
 	group.Go(func() error {
 		return follower.Run(ctx, func() control.Status { return getStatus(replicas, server) })

@@ -7,11 +7,9 @@ import (
 	"github.com/serinth-live/serinth/internal/config"
 	"github.com/serinth-live/serinth/internal/consensus"
 	"github.com/serinth-live/serinth/internal/control"
+	"github.com/serinth-live/serinth/internal/membership"
 	"github.com/serinth-live/serinth/internal/platform"
 )
-
-// controlGroupID is the only Raft group of the hubs.
-const controlGroupID = 0
 
 // Run runs a hub until ctx ends or a part of it fails.
 func Run(ctx context.Context, env *platform.Environment) error {
@@ -27,7 +25,7 @@ func Run(ctx context.Context, env *platform.Environment) error {
 
 func (n *node) openControlLog() error {
 	host, err := consensus.Open(n.env, n.endpoint, consensus.Options{
-		Groups: []consensus.GroupOptions{{ID: controlGroupID, Membership: getRaftMembership(control.NewInitialMembership(n.env.Config.Cluster))}},
+		Groups: []consensus.GroupOptions{{ID: membership.ControlGroup, Membership: membership.GetControlReplicas(control.NewInitialMembership(n.env.Config.Cluster))}},
 		NewStateMachine: func(*consensus.Group) consensus.StateMachine {
 			return controlStateMachine{n.machine, n.env.Config.Name}
 		},
@@ -36,20 +34,10 @@ func (n *node) openControlLog() error {
 	if err != nil {
 		return err
 	}
-	n.group = host.GetGroup(controlGroupID)
+	n.group = host.GetGroup(membership.ControlGroup)
 	n.machine.SetLog(controlLog{n.group})
 	n.addWorker("control log", host.Run)
 	return nil
-}
-
-func getRaftMembership(membership control.Membership) consensus.Membership {
-	result := consensus.Membership{Voters: membership.Voters}
-	for _, hub := range membership.Hubs {
-		if !membership.IsVoter(hub.Name) {
-			result.Learners = append(result.Learners, hub.Name)
-		}
-	}
-	return result
 }
 
 // controlLog implements [control.Log].

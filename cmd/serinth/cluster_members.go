@@ -1,0 +1,171 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/serinth-live/serinth/client"
+	"github.com/serinth-live/serinth/internal/config"
+	"github.com/serinth-live/serinth/internal/control"
+	"github.com/serinth-live/serinth/internal/membership"
+)
+
+func init() {
+	registerClusterCommand(newClusterAddCommand)
+	registerClusterCommand(newClusterReplaceCommand)
+	registerClusterCommand(newClusterRemoveCommand)
+}
+
+// operatorDirectory is the directory with the authority file.
+type operatorDirectory struct {
+	path      string
+	authority *config.Authority
+}
+
+// openOperatorDirectory reads the authority of the cluster in directory, or else in $SERINTH_DIR.
+func openOperatorDirectory(directory string) (operatorDirectory, error) {
+	if directory = cmp.Or(directory, os.Getenv(directoryVariable)); directory == "" {
+		return operatorDirectory{}, exitError{exitCodeBadInput, fmt.Errorf("this command needs %s; name its directory with --dir or $%s", config.AuthorityFile, directoryVariable)}
+	}
+	_, tokenFile, err := readClusterDirectory(directory)
+	opened := operatorDirectory{path: filepath.Dir(tokenFile)}
+	if err == nil {
+		opened.authority, _, err = config.LoadAuthority(opened.path)
+	}
+	if err != nil {
+		return opened, exitError{exitCodeBadInput, err}
+	}
+	return opened, nil
+}
+
+func toConfigMember(member client.Member) config.Member {
+	return config.Member{Name: config.Name(member.Name), Address: member.Address, APIAddress: member.APIAddress}
+}
+
+func toConfiguration(described client.Membership) config.Cluster {
+	parsed := control.Membership{Shards: make([][]config.Name, len(described.Shards))}
+	for _, hub := range described.Hubs {
+		parsed.Hubs = append(parsed.Hubs, toConfigMember(hub))
+	}
+	for _, aggregator := range described.Aggregators {
+		parsed.Aggregators = append(parsed.Aggregators, toConfigMember(aggregator))
+	}
+	for _, voter := range described.Voters {
+		parsed.Voters = append(parsed.Voters, config.Name(voter))
+	}
+	return membership.NewConfiguration(parsed)
+}
+
+// additionFlags describe a node that joins.
+type additionFlags struct {
+	member client.Member
+	output string
+}
+
+func (f *additionFlags) register(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&f.member.Address, "address", "", "host:port of the new hub or aggregator")
+	cmd.Flags().StringVar(&f.member.APIAddress, "api-address", "", "host:port of the new hub's API")
+	cmd.Flags().StringVar(&f.output, "output", "", "directory to create for the new node (default: ROLE-N beside authority.yaml)")
+}
+
+// addNode commits change with the new node name, and then writes that node's directory.
+func (f *additionFlags) addNode(cmd *cobra.Command, api *client.Client, name string, change client.MembershipChange) (any, func(io.Writer), error) {
+	operator, err := openOperatorDirectory(cmd.Flag("dir").Value.String())
+	if err != nil {
+		return nil, nil, err
+	}
+	f.member.Name, change.Add = name, &f.member
+	member := toConfigMember(f.member)
+	output := cmp.Or(f.output, filepath.Join(operator.path, member.Name.DirectoryName()))
+	if entries, err := os.ReadDir(output); len(entries) > 0 || err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, nil, exitError{exitCodeBadInput, fmt.Errorf("%s is not an empty directory; choose another with --output", output)}
+	}
+	result, err := api.ChangeMembership(cmd.Context(), change)
+	if err != nil {
+		return nil, nil, err
+	}
+	cluster := toConfiguration(result)
+	if err := errors.Join(operator.authority.WriteNode(output, cluster, member, false), operator.authority.UpdateCluster(operator.path, cluster)); err != nil {
+		return nil, nil, fmt.Errorf("%s is a member now, but its directory is not written; repeat the command: %w", name, err)
+	}
+	return result, func(w io.Writer) {
+		fmt.Fprintf(w, "Move %s to the machine of %s, and run there: serinth %s --config DIR\n", output, name, member.Name.Role())
+		if change.Remove != "" {
+			fmt.Fprintf(w, "If %s still works, stop it only after: serinth cluster status --wait 1m\n", change.Remove)
+		}
+	}, nil
+}
+
+func newClusterAddCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "add NAME", Short: "Add a hub, an aggregator or a gateway, and write its directory", Args: cobra.ExactArgs(1),
+		Example: "  serinth cluster add aggregator/3 --address 10.0.0.4:7402",
+	}
+	var flags additionFlags
+	flags.register(cmd)
+	isVoter := cmd.Flags().Bool("voter", false, "the hub votes; otherwise it only renders and serves the API")
+	return newOperatorCommand(cmd, func(cmd *cobra.Command, api *client.Client, args []string) (any, func(io.Writer), error) {
+		return flags.addNode(cmd, api, args[0], client.MembershipChange{IsVoter: *isVoter})
+	})
+}
+
+func newClusterReplaceCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "replace OLD NEW", Short: "Give a node's votes and shards to a new node, and write the new node's directory", Args: cobra.ExactArgs(2),
+		Example: "  serinth cluster replace hub/1 hub/3 --address 10.0.0.4:7400 --api-address 10.0.0.4:7401\n" +
+			"  serinth cluster replace gateway/7 gateway/7 --output spare",
+	}
+	var flags additionFlags
+	flags.register(cmd)
+	return newOperatorCommand(cmd, func(cmd *cobra.Command, api *client.Client, args []string) (any, func(io.Writer), error) {
+		change := client.MembershipChange{Remove: args[0]}
+		if args[0] == args[1] && config.Name(args[0]).Role() == config.RoleGateway { // A gateway's name is its position in the venue.
+			change.Remove = ""
+		}
+		return flags.addNode(cmd, api, args[1], change)
+	})
+}
+
+func newClusterRemoveCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "remove NAME", Short: "Move a node's replicas away, and refuse the node from then on", Args: cobra.ExactArgs(1)}
+	waitTimeout := cmd.Flags().Duration("wait", time.Minute, "how long to wait for the replicas to move")
+	return newOperatorCommand(cmd, func(cmd *cobra.Command, api *client.Client, args []string) (any, func(io.Writer), error) {
+		result, err := api.ChangeMembership(cmd.Context(), client.MembershipChange{Remove: args[0]})
+		if err != nil {
+			return nil, nil, err
+		}
+		if operator, err := openOperatorDirectory(cmd.Flag("dir").Value.String()); err == nil { // With --hub alone there is no file to update.
+			if err := operator.authority.UpdateCluster(operator.path, toConfiguration(result)); err != nil {
+				return nil, nil, err
+			}
+		}
+		if config.Name(args[0]).Role() != config.RoleGateway {
+			result, err = waitForTransition(cmd.Context(), api, *waitTimeout)
+		}
+		return result, func(w io.Writer) { fmt.Fprintf(w, "%s is removed and can be stopped.\n", args[0]) }, err
+	})
+}
+
+func waitForTransition(ctx context.Context, api *client.Client, timeout time.Duration) (client.Membership, error) {
+	deadline := time.After(timeout)
+	for {
+		current, err := api.GetMembership(ctx)
+		if err != nil || !current.IsChanging {
+			return current, err
+		}
+		select {
+		case <-deadline:
+			return current, fmt.Errorf("replicas are still moving after %v; keep the node running, and see serinth cluster status", timeout)
+		case <-time.After(100 * time.Millisecond):
+		}
+	}
+}

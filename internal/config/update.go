@@ -1,0 +1,22 @@
+package config
+
+import (
+	"encoding/hex"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// UpdateCluster replaces the membership in the authority file of directory, where operator commands find the hubs.
+func (a *Authority) UpdateCluster(directory string, cluster Cluster) error {
+	path := filepath.Join(directory, AuthorityFile)
+	temporaryPath := path + ".new"
+	if err := os.Remove(temporaryPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := createYAML(temporaryPath, authorityFile{FormatVersion, hex.EncodeToString(a.rootSecret[:]), cluster}); err != nil {
+		return err
+	}
+	return os.Rename(temporaryPath, path)
+}

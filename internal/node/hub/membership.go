@@ -1,0 +1,44 @@
+package hub
+
+import (
+	"context"
+
+	"github.com/serinth-live/serinth/internal/config"
+	"github.com/serinth-live/serinth/internal/consensus"
+	"github.com/serinth-live/serinth/internal/membership"
+)
+
+func init() { registerService(addMembershipService) }
+
+func addMembershipService(n *node) error {
+	membership.Serve(n.endpoint, func() []*consensus.Group { return []*consensus.Group{n.group} })
+	n.api.AddMembershipOperations(n.endpoint, func() *consensus.Group { return n.group })
+	n.addWorker("membership", n.followMembership)
+	n.addLeaderWorker("membership transitions", func(ctx context.Context) {
+		membership.FinishTransitions(ctx, n.machine, n.endpoint, n.group)
+	})
+	n.addStatus("membership", func() (any, []string) {
+		if current := n.machine.Membership.Get(); current.IsRemoved(n.env.Config.Name) {
+			return nil, []string{"was removed from the cluster"}
+		} else if current.Transition != nil {
+			return nil, []string{"a membership change is in progress"}
+		}
+		return nil, nil
+	})
+	return nil
+}
+
+func (n *node) followMembership(ctx context.Context) error {
+	for {
+		current, changed := n.machine.Membership.Watch()
+		n.endpoint.SetAdmission(func(peer config.Name) bool { return !current.IsRemoved(peer) })
+		if err := n.group.SetTargetMembership(membership.GetControlReplicas(current)); err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-changed:
+		}
+	}
+}
