@@ -91,6 +91,7 @@ func (f *Follower) Run(ctx context.Context, getStatus func() Status) error {
 	defer ticker.Stop()
 	streams := map[config.Member]context.CancelFunc{}
 	savedIndex := f.GetView().Index
+	transport.HandleCall(f.endpoint, announceMethod, hubRoles, f.handleAnnouncement)
 	for {
 		view, changed := f.view.Watch()
 		voters := view.GetVoters()

@@ -17,6 +17,7 @@ func addMembershipService(n *node) error {
 	n.addLeaderWorker("membership transitions", func(ctx context.Context) {
 		membership.FinishTransitions(ctx, n.machine, n.endpoint, n.group)
 	})
+	n.addLeaderWorker("membership announcements", n.machine.AnnounceMembership)
 	n.addStatus("membership", func() (any, []string) {
 		if current := n.machine.Membership.Get(); current.IsRemoved(n.env.Config.Name) {
 			return nil, []string{"was removed from the cluster"}
