@@ -10,6 +10,14 @@ type Picture interface {
 	GetScene(frame uint32) (Scene, error)
 }
 
+// PendingError is the error of [Picture.GetScene] for a frame of live input that has not arrived yet.
+type PendingError struct {
+	// Changed is closed when it is worth asking again.
+	Changed <-chan struct{}
+}
+
+func (*PendingError) Error() string { return "the frame's live input has not arrived" }
+
 // Scene is one frame of a [Picture].
 type Scene interface {
 	// Render writes three bytes to rgb for each of seats.

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"errors"
 	"time"
 
 	"github.com/serinth-live/serinth/radio"
@@ -44,6 +45,8 @@ type sendResult struct {
 	expiredCount int
 	// delay is the time until the next call is due, unless the program changes first.
 	delay time.Duration
+	// sceneChanged, if it is not nil, makes the next call due sooner.
+	sceneChanged <-chan struct{}
 }
 
 // writeFrames writes the nearest frames that the subscriber lacks or holds in an outdated form.
@@ -67,7 +70,10 @@ func (s *sender) writeFrames(writer messageWriter, program scheduledProgram, epo
 			break
 		}
 		scene, err := program.Picture.GetScene(frame)
-		if err != nil {
+		if pending, isPending := errors.AsType[*PendingError](err); isPending {
+			result.sceneChanged = pending.Changed
+			break
+		} else if err != nil {
 			continue // Another hub may be able to. If the frame is never sent, it counts as expired.
 		}
 		if schedule != s.schedule {

@@ -96,6 +96,7 @@ func (s *Server) serveSubscriber(ctx context.Context, conn *transport.Conn, writ
 		case <-ctx.Done():
 			return nil
 		case <-changed:
+		case <-result.sceneChanged:
 		case <-timer.C:
 		}
 	}

@@ -12,6 +12,7 @@ import (
 type timelinePicture struct {
 	renderer *render.Renderer
 	timeline *show.Timeline
+	live     render.LiveSource                       // May be nil.
 	scenes   [feed.MaxBufferedFrameCount]cachedScene // Indexed by frame number.
 }
 
@@ -30,6 +31,12 @@ func (p *timelinePicture) GetScene(frame uint32) (feed.Scene, error) {
 	cached.mutex.Lock()
 	defer cached.mutex.Unlock()
 	if cached.scene == nil || cached.frame != frame {
+		if p.live != nil && p.timeline.GetEntry(frame).HasEffect(frame, show.EffectLive) {
+			changed := p.live.Changed()
+			if _, hasArrived := p.live.GetLiveFrame(frame); !hasArrived {
+				return nil, &feed.PendingError{Changed: changed}
+			}
+		}
 		scene, err := p.renderer.Prepare(p.timeline, frame)
 		if err != nil {
 			return nil, err

@@ -75,7 +75,7 @@ func (s *Service) Run(ctx context.Context) error {
 		timelineChanged := s.playback.Changed()
 		if loaded != nil {
 			s.server.SetProgram(ctx, &feed.Program{
-				Picture: &timelinePicture{renderer: loaded.renderer, timeline: s.playback.GetTimeline()},
+				Picture: &timelinePicture{renderer: loaded.renderer, timeline: s.playback.GetTimeline(), live: s.renderers.Sources.Live},
 				Encoder: loaded.encoder, PreviousEncoder: loaded.previousEncoder, FirstFrame: loaded.FirstFrame,
 			})
 		}

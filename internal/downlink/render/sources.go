@@ -30,6 +30,8 @@ type MediaSource interface {
 // LiveSource returns the live input of a frame, if it has arrived.
 type LiveSource interface {
 	GetLiveFrame(frame uint32) (LiveFrame, bool)
+	// Changed returns a channel that is closed when another frame arrives.
+	Changed() <-chan struct{}
 }
 
 // LiveFrame is one frame of live input, after its flash limiter.

@@ -27,6 +27,8 @@ func (s *testSources) GetLiveFrame(frame uint32) (LiveFrame, bool) {
 	return live, exists
 }
 
+func (*testSources) Changed() <-chan struct{} { return nil }
+
 func TestMediaIsSentOnlyOnceLoaded(t *testing.T) {
 	sources := &testSources{}
 	r := NewWithSources(newRowVenue("A", "B", "C", "D"), Sources{Media: sources})

@@ -1,0 +1,135 @@
+package input
+
+import (
+	"bytes"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/serinth-live/serinth/internal/downlink/render"
+	"github.com/serinth-live/serinth/internal/downlink/show"
+	"github.com/serinth-live/serinth/radio"
+)
+
+const firstFrame = 1000
+
+func admitAll(uint32, []byte) bool { return true }
+
+// newPicture returns a picture whose pixel names its hub and frame, with data that is age old.
+func newPicture(rank int, frame uint32, age time.Duration) *picture {
+	receivedAt := getSampleTime(frame).Add(-age)
+	return &picture{frame: frame, receivedAt: receivedAt, lostAt: receivedAt.Add(2500 * time.Millisecond), pixels: []byte{byte(rank), byte(frame - firstFrame)}}
+}
+
+func TestFrameSelection(t *testing.T) {
+	const absent, late = -1, -2
+	for _, test := range []struct {
+		name string
+		// primaryAges and standbyAges hold the age in ms of each frame's data, or absent, or late.
+		primaryAges, standbyAges []int
+		// expected holds the rank and frame of each choice.
+		expected []byte
+	}{
+		{"primary is preferred", []int{30, 30}, []int{0, 0}, []byte{0, 0, 0, 1}},
+		{"primary fails and returns", []int{0, absent, absent, 0}, []int{0, 0, 0, 0}, []byte{0, 0, 1, 1, 1, 2, 0, 3}},
+		{"standby fails", []int{0, 0}, []int{0, absent}, []byte{0, 0, 0, 1}},
+		{"primary loses the source", []int{0, 33, 66, 100}, []int{0, 0, 0, 0}, []byte{0, 0, 0, 1, 1, 2, 1, 3}},
+		{"stale primary does not replace a late standby", []int{500, 533}, []int{0, absent}, []byte{1, 0, 1, 0}},
+		{"idle source", []int{900, 933}, []int{899, 932}, []byte{0, 0, 0, 1}},
+		{"both fail", []int{0, absent}, []int{0, absent}, []byte{0, 0, 0, 0}},
+		{"only a slow primary", []int{0, late, late, late}, []int{absent, absent, absent, absent}, []byte{0, 0, 0, 0, 0, 1, 0, 2}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			var chosen []byte
+			selector := frameSelector{nextFrame: firstFrame, publish: func(_ uint32, p *picture) { chosen = append(chosen, p.pixels...) }}
+			for index := range test.primaryAges {
+				frame := uint32(firstFrame + index)
+				for _, rank := range []int{1, 0} {
+					if age := [][]int{test.primaryAges, test.standbyAges}[rank][index]; age >= 0 {
+						selector.add(rank, newPicture(rank, frame, time.Duration(age)*time.Millisecond))
+					}
+				}
+				if selector.chooseThrough(frame); test.primaryAges[index] == late {
+					selector.add(0, newPicture(0, frame, 0))
+				}
+			}
+			if !bytes.Equal(chosen, test.expected) {
+				t.Errorf("choices are %v, expected %v", chosen, test.expected)
+			}
+		})
+	}
+}
+
+// xLights issue 5293: 1,200 frames at 25 ms must last 30 s. The same holds for any other rate.
+func TestSourceIsResampledByTime(t *testing.T) {
+	for _, rate := range []time.Duration{10, 25, 40, 44, 60} {
+		c := &canvas{pixels: make([]byte, 2), receivedAt: 1, lostAt: radio.VenueTime(time.Hour)}
+		var s sampler
+		for index := range uint32(900) {
+			sourceFrame := getSampleTime(firstFrame+index).Sub(getSampleTime(firstFrame)) * rate / time.Second
+			expected := []byte{byte(sourceFrame >> 8), byte(sourceFrame)}
+			previous := s.admitted
+			c.write(0, expected)
+			p := s.sample(firstFrame+index, []*canvas{c}, []seatMap{nil}, admitAll)
+			if !bytes.Equal(p.pixels, expected) || previous != nil && hasSamePixels(p, previous) != bytes.Equal(previous.pixels, expected) {
+				t.Fatalf("at %d Hz, frame %d has pixels %v after %v, expected %v, shared if unchanged", rate, index, p.pixels, previous.pixels, expected)
+			}
+		}
+	}
+}
+
+func TestSamplerPrefersTheFirstInputThatIsNotLost(t *testing.T) {
+	canvases := []*canvas{{}, {pixels: []byte{1}, receivedAt: 1, lostAt: getSampleTime(firstFrame + 10)}, {pixels: []byte{2}, receivedAt: 1, lostAt: getSampleTime(firstFrame + 20)}}
+	var s sampler
+	for index, expected := range map[uint32]uint8{9: 1, 10: 2, 49: 2} {
+		if p := s.sample(firstFrame+index, canvases, make([]seatMap, 3), admitAll); p.input != expected || p.pixels[0] != expected {
+			t.Errorf("frame %d is %+v, expected input %d", index, p, expected)
+		}
+	}
+	if p := s.sample(firstFrame+51, canvases, make([]seatMap, 3), admitAll); p != nil {
+		t.Errorf("a source that was lost over a second ago is still relayed: %+v", p)
+	}
+}
+
+func TestStrobeIsLimitedToThreeFlashesASecond(t *testing.T) {
+	v := newVenue(600)
+	c := &canvas{pixels: make([]byte, 1800), receivedAt: 1, lostAt: radio.VenueTime(time.Hour)}
+	limiter := render.New(v).NewStreamLimiter()
+	var s sampler
+	flashCount, previous := 0, byte(0)
+	for index := range uint32(10 * radio.FrameRate) {
+		c.write(0, bytes.Repeat([]byte{byte(index % 2 * 255)}, len(c.pixels)))
+		level := s.sample(firstFrame+index, []*canvas{c}, []seatMap{nil}, limiter.Admit).pixels[0]
+		if level > previous {
+			flashCount++
+		}
+		previous = level
+	}
+	if flashCount == 0 || flashCount > 30 {
+		t.Errorf("a 15 Hz strobe gave %d flashes in 10 s, expected 1 to 30", flashCount)
+	}
+}
+
+func TestLostSourceIsHeldAndThenFades(t *testing.T) {
+	p := picture{lostAt: getSampleTime(firstFrame)}
+	for index, expected := range map[uint32]show.Level{0: show.FullLevel, 30: show.FullLevel, 60: show.FullLevel / 2, 90: 0, 1 << 30: 0} {
+		if level := p.getLevel(firstFrame+index, time.Second, 2*time.Second); level != expected {
+			t.Errorf("level after %d frames is %d, expected %d", index, level, expected)
+		}
+	}
+}
+
+func FuzzParsePicture(f *testing.F) {
+	seed := newPicture(1, firstFrame, time.Second)
+	f.Add(append(seed.appendHeader(nil), seed.pixels...))
+	f.Add(seed.appendHeader(nil))
+	f.Fuzz(func(t *testing.T, message []byte) {
+		p, err := parsePicture(message, nil)
+		if err != nil {
+			return
+		}
+		if repeated, err := parsePicture(p.appendHeader(nil), p); err != nil || !reflect.DeepEqual(repeated, p) || !bytes.Equal(append(p.appendHeader(nil), p.pixels...), message) {
+			t.Errorf("%+v became %+v, %v", p, repeated, err)
+		}
+	})
+}
