@@ -29,16 +29,14 @@ func Load(path string) (*Scenario, *venue.Venue, error) {
 	return Parse(path, data)
 }
 
-// LoadEvents reads a file of faults that were injected from outside: a list of events, alone or
-// under the key events. Their targets are checked only for form, because no scenario is at hand.
+// LoadEvents reads a file of faults that were injected from outside: a list of events, alone or as the
+// events of a scenario. Their targets are checked only for form, because the run's scenario is not at hand.
 func LoadEvents(path string) ([]Event, error) {
 	data, err := readFile(path)
 	if err != nil {
 		return nil, err
 	}
-	var file struct {
-		Events []Event `yaml:"events"`
-	}
+	var file Scenario
 	var items []any
 	var list field
 	if yaml.Unmarshal(data, &items) == nil {

@@ -24,7 +24,7 @@ events:
   - {at: 9s, action: reboot_bands, target: gateway/1, count: 10}
   - {at: 9s, action: reboot_bands, target: gateway/1, count: 10, burst: false}
   - &kill {at: 1s, action: kill, target: [machine/2, hub/leader], duration: 5s}
-  - {<<: *kill, at: 20s, disk: stale}
+  - {<<: *kill, at: 20s, disk: stale, duration: 0s}
 `
 
 func parseText(t *testing.T, text string) *Scenario {
@@ -56,7 +56,7 @@ func TestListItemsGetDefaultsAndOrder(t *testing.T) {
 		{At: time.Second, Action: ActionKill, Targets: killTargets, Duration: 5 * time.Second, Disk: DiskKeep},
 		{At: 9 * time.Second, Action: ActionRebootBands, Targets: Targets{"gateway/1"}, Count: 10, Burst: true},
 		{At: 9 * time.Second, Action: ActionRebootBands, Targets: Targets{"gateway/1"}, Count: 10},
-		{At: 20 * time.Second, Action: ActionKill, Targets: killTargets, Duration: 5 * time.Second, Disk: DiskStale},
+		{At: 20 * time.Second, Action: ActionKill, Targets: killTargets, Duration: time.Nanosecond, Disk: DiskStale},
 	}
 	if !reflect.DeepEqual(s.Events, expectedEvents) {
 		t.Errorf("got events %+v, expected %+v", s.Events, expectedEvents)
@@ -119,7 +119,7 @@ func TestErrorsNameFileLineAndCause(t *testing.T) {
 		"padded index":      {event("action: kill, target: hub/01"), "expected hub/0 to hub/2"},
 		"wrong kind":        {event("action: replay_reports, target: hub/0, age: 1s"), "expected a target that starts with gateway/"},
 		"unknown section":   {event("action: scale_reports, target: section/Z, factor: 2"), `no section "Z"`},
-		"zero duration":     {event("action: kill, target: hub/0, duration: 0s"), "events[0].duration: got 0s"},
+		"negative duration": {event("action: kill, target: hub/0, duration: -1s"), "events[0].duration: got -1s"},
 		"oversized file":    {strings.Repeat("#", MaxFileSize+1), "larger than the limit"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -158,7 +158,7 @@ func TestVenueFilesAreRelativeToScenario(t *testing.T) {
 
 func TestLoadEventsAcceptsListAndMapping(t *testing.T) {
 	const item = "[{at: 90s, action: power_loss, target: machine/11, duration: 5s}]"
-	directory := writeFiles(t, map[string]string{"list": item, "mapping": "events: " + item, "invalid": "- {at: 1s, action: kill}"})
+	directory := writeFiles(t, map[string]string{"list": item, "mapping": "name: a\nevents: " + item, "invalid": "- {at: 1s, action: kill}"})
 	expected := []Event{{At: 90 * time.Second, Action: ActionPowerLoss, Targets: Targets{"machine/11"}, Duration: 5 * time.Second}}
 	for _, name := range []string{"list", "mapping"} {
 		if got, err := LoadEvents(filepath.Join(directory, name)); err != nil || !reflect.DeepEqual(got, expected) {

@@ -107,13 +107,14 @@ func (z *DeadZone) validate(f field) {
 	checkRange(f.getKey("radius_m"), z.RadiusM, 0.001, maxDistanceM)
 	checkRange(f.getKey("loss"), z.Loss, 0, 1)
 	checkRange(f.getKey("start"), z.Start, 0, MaxDuration)
-	checkDuration(f.getKey("duration"), z.Duration)
+	checkDuration(f.getKey("duration"), &z.Duration)
 }
 
-// checkDuration checks an optional duration. An explicit 0s is refused, because 0 stands for "never ends".
-func checkDuration(f field, duration time.Duration) {
+// checkDuration checks an optional duration. An explicit 0s becomes 1ns, because 0 stands for "never ends".
+func checkDuration(f field, duration *time.Duration) {
 	if f.isPresent() {
-		checkRange(f, duration, time.Millisecond, MaxDuration)
+		checkRange(f, *duration, 0, MaxDuration)
+		*duration = max(*duration, time.Nanosecond)
 	}
 }
 

@@ -52,7 +52,7 @@ func (s *Scenario) validateEvent(f field, event *Event, sections []string) {
 	for _, target := range event.Targets {
 		s.checkTarget(f.getKey("target"), target, rule.targetKinds, sections)
 	}
-	checkDuration(f.getKey("duration"), event.Duration)
+	checkDuration(f.getKey("duration"), &event.Duration)
 	checkRange(f.getKey("delay"), event.Delay, 0, time.Minute)
 	checkRange(f.getKey("jitter"), event.Jitter, 0, time.Minute)
 	checkRange(f.getKey("loss"), event.Loss, 0, 1)
