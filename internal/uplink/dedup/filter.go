@@ -14,7 +14,8 @@ const (
 	// ringSize, no slot that a waiting ticket refers to is reused before that ticket is complete.
 	MaxPendingCount = ringSize / 2
 
-	bucketBits = 14
+	// The index covers a few rounds of reports and no more, because its size sets the number of cache misses.
+	bucketBits = 12
 	bucketSize = 4
 
 	// verdictPending marks a report that has not been applied. It never leaves the filter.
