@@ -24,7 +24,9 @@ const (
 const (
 	// overheadTimeout bounds start-up, draining and verification together.
 	overheadTimeout = 2 * time.Minute
-	pollInterval    = 20 * time.Millisecond
+	// retryInterval is the flush interval at saturation, where each batch is flushed as it is added.
+	retryInterval = time.Second
+	pollInterval  = 20 * time.Millisecond
 )
 
 // Options configures [RunIngest].
@@ -115,14 +117,17 @@ func (r *ingestRun) connect(ctx context.Context) error {
 	if err := r.client.SetBindings(ctx, r.crowd.getBindings()); err != nil {
 		return fmt.Errorf("bind bands: %w", err)
 	}
-	origin := time.Now()
+	origin, flushInterval := time.Now(), r.options.FlushInterval
+	if r.options.Rate == 0 {
+		flushInterval = retryInterval
+	}
 	for index := range gatewayCount {
 		env, endpoint, err := r.cluster.createClient(config.NewName(config.RoleGateway, index))
 		if err != nil {
 			return err
 		}
 		gateway := &gateway{origin: origin, becameIdle: make(chan struct{}, 1)}
-		gateway.forwarder = forward.New(env, endpoint, views, forward.Options{Observer: gateway, FlushInterval: r.options.FlushInterval})
+		gateway.forwarder = forward.New(env, endpoint, views, forward.Options{Observer: gateway, FlushInterval: flushInterval})
 		r.gateways = append(r.gateways, gateway)
 		r.forwarders.Go(func() { _ = gateway.forwarder.Run(ctx) }) // It always returns nil.
 	}

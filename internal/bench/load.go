@@ -67,6 +67,9 @@ func offerRate(ctx context.Context, crowd *crowd, gateways []*gateway, duration 
 		}
 	}
 	for _, gateway := range gateways {
+		gateway.forwarder.Flush()
+	}
+	for _, gateway := range gateways {
 		if err := gateway.waitUntilIdle(ctx); err != nil {
 			return err
 		}

@@ -78,8 +78,11 @@ func (f *Forwarder) GetStatus() Status {
 	return f.router.getStatus()
 }
 
-// Flush sends what is queued without waiting for the flush interval, and closes stalled connections.
-func (f *Forwarder) Flush() {
+// Flush sends what is queued without waiting for the flush interval, and asks for the verdicts at once.
+func (f *Forwarder) Flush() { f.flush(true) }
+
+// flush also closes stalled connections.
+func (f *Forwarder) flush(isUrgent bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	now := f.getElapsed()
@@ -88,6 +91,9 @@ func (f *Forwarder) Flush() {
 		if link.isStalled(now) {
 			connection.close(errStalled)
 		} else if len(link.outbox) > 0 {
+			for index := range link.outbox {
+				link.outbox[index].IsUrgent = link.outbox[index].IsUrgent || isUrgent
+			}
 			connection.wakeWriter()
 		}
 	}
@@ -131,7 +137,7 @@ func (f *Forwarder) runFlushes(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-timer.C:
-			f.Flush()
+			f.flush(false)
 			timer.Reset(getFlushDelay(f.options.GetVenueTime(), f.options.FlushInterval))
 		}
 	}

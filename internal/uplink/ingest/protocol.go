@@ -14,7 +14,7 @@ const Service = "ingest"
 
 // The messages of the stream, little-endian:
 //
-//	KindBatch, from the gateway:       | batch ID (4) | shard (2) | copy (32) ... |
+//	KindBatch, from the gateway:       | batch ID (4) | shard (2) | flags (1) | copy (32) ... |
 //	KindVerdicts, from the aggregator: | batch ID (4) | ( verdict (1) | copy count (2) ) ... |
 //	KindRoutes, from the aggregator:   | credit (4) | ( shard (2) | term (8) ) ... |
 const (
@@ -22,7 +22,8 @@ const (
 	KindVerdicts = 2
 	KindRoutes   = 3
 
-	batchHeaderSize = 6
+	batchHeaderSize = 7
+	flagUrgent      = 1
 	verdictRunSize  = 3
 	routeSize       = 10
 )
@@ -41,6 +42,8 @@ func GetBatchCost(copyCount int) int { return max(copyCount, minBatchCost) }
 type Batch struct {
 	ID    uint32
 	Shard int
+	// IsUrgent asks for the verdicts at once. Otherwise, acknowledgements may wait for later ones, to save writes.
+	IsUrgent bool
 	// Copies is a concatenation of 1 to MaxBatchSize reports.
 	Copies []byte
 }
@@ -50,7 +53,11 @@ func (b Batch) GetCopyCount() int { return len(b.Copies) / radio.ReportSize }
 
 // AppendHeader appends the bytes that precede b.Copies in a message.
 func (b Batch) AppendHeader(dst []byte) []byte {
-	return binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint32(dst, b.ID), uint16(b.Shard))
+	dst = binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint32(dst, b.ID), uint16(b.Shard))
+	if b.IsUrgent {
+		return append(dst, flagUrgent)
+	}
+	return append(dst, 0)
 }
 
 // ParseBatch decodes a batch, whose Copies borrows from payload.
@@ -58,8 +65,10 @@ func ParseBatch(payload []byte) (Batch, error) {
 	size := len(payload) - batchHeaderSize
 	if size <= 0 || size%radio.ReportSize != 0 || size > MaxBatchSize*radio.ReportSize {
 		return Batch{}, fmt.Errorf("batch has %d bytes, expected a header and 1 to %d reports", len(payload), MaxBatchSize)
+	} else if payload[6] > flagUrgent {
+		return Batch{}, fmt.Errorf("batch has unknown flags %#x", payload[6])
 	}
-	return Batch{binary.LittleEndian.Uint32(payload), int(binary.LittleEndian.Uint16(payload[4:])), payload[batchHeaderSize:]}, nil
+	return Batch{binary.LittleEndian.Uint32(payload), int(binary.LittleEndian.Uint16(payload[4:])), payload[6] == flagUrgent, payload[batchHeaderSize:]}, nil
 }
 
 // VerdictRun is the verdict of consecutive copies of a batch.

@@ -12,7 +12,7 @@ import (
 func TestMessagesMatchTheDocumentedBytes(t *testing.T) {
 	runs := appendRuns(nil, []dedup.Verdict{dedup.VerdictAcknowledged, dedup.VerdictAcknowledged, dedup.VerdictBadMAC, dedup.VerdictAcknowledged})
 	for name, test := range map[string]struct{ actual, expected []byte }{
-		"batch":    {Batch{ID: 7, Shard: 2}.AppendHeader(nil), []byte{7, 0, 0, 0, 2, 0}},
+		"batch":    {Batch{ID: 7, Shard: 2, IsUrgent: true}.AppendHeader(nil), []byte{7, 0, 0, 0, 2, 0, 1}},
 		"verdicts": {AppendVerdicts(nil, 7, runs), []byte{7, 0, 0, 0, 0, 2, 0, 3, 1, 0, 0, 1, 0}},
 		"routes":   {AppendRoutes(nil, Routes{2048, []LedShard{{2, 9}}}), []byte{0, 8, 0, 0, 2, 0, 9, 0, 0, 0, 0, 0, 0, 0}},
 	} {
@@ -35,7 +35,7 @@ func TestParseBatchEnforcesItsLimits(t *testing.T) {
 
 func FuzzMessages(f *testing.F) {
 	for _, size := range []int{0, 4, 4 + verdictRunSize, 4 + routeSize, batchHeaderSize + radio.ReportSize} {
-		f.Add(bytes.Repeat([]byte{0xfe}, size))
+		f.Add(bytes.Repeat([]byte{1}, size))
 	}
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		if batch, err := ParseBatch(payload); err == nil && !bytes.Equal(append(batch.AppendHeader(nil), batch.Copies...), payload) {

@@ -24,8 +24,9 @@ const (
 	creditBudget = 1 << 20
 	// maxCredit keeps one gateway from filling a shard's filter.
 	maxCredit = dedup.MaxPendingCount / 2
-	// routeReviewInterval bounds the effect of a missed notification: a gateway sends nothing to a shard without a route.
-	routeReviewInterval = 250 * time.Millisecond
+	// reviewInterval is the longest that an acknowledgement waits to be written. It also bounds
+	// the effect of a missed change of status: a gateway sends nothing to a shard without a route.
+	reviewInterval = 250 * time.Millisecond
 )
 
 // Server accepts the gateways' batches on one aggregator.
@@ -66,7 +67,7 @@ func newMetrics(registry prometheus.Registerer) metrics {
 	return m
 }
 
-// NewServer registers the ingest services on endpoint. Gateways learn of new leaders only while Run runs.
+// NewServer registers the ingest services on endpoint. They need Run.
 func NewServer(env *platform.Environment, endpoint *transport.Endpoint, replicas *replica.Set) *Server {
 	s := &Server{env: env, replicas: replicas, metrics: newMetrics(env.Metrics), sessions: map[config.Name]*session{}}
 	s.committer = newCommitter(env.Config, replicas, &s.metrics)
@@ -76,14 +77,17 @@ func NewServer(env *platform.Environment, endpoint *transport.Endpoint, replicas
 	return s
 }
 
-// Run announces every change of leadership to the gateways until ctx ends, and then returns nil.
+// Run sends the gateways changes of leadership and deferred acknowledgements until ctx ends, and then returns nil.
 func (s *Server) Run(ctx context.Context) error {
-	ticker := time.NewTicker(routeReviewInterval)
+	ticker := time.NewTicker(reviewInterval)
 	defer ticker.Stop()
 	for {
 		changed := s.replicas.StatusChanged()
 		s.mutex.Lock()
 		s.updateRoutes()
+		for _, session := range s.sessions {
+			session.flushAnswers()
+		}
 		s.mutex.Unlock()
 		select {
 		case <-ctx.Done():

@@ -14,11 +14,12 @@ import (
 
 // request is a batch from its arrival until its verdicts are written.
 type request struct {
-	session *session
-	batchID uint32
-	cost    int64
-	ticket  dedup.Ticket
-	runs    []VerdictRun
+	session  *session
+	batchID  uint32
+	isUrgent bool
+	cost     int64
+	ticket   dedup.Ticket
+	runs     []VerdictRun
 }
 
 var requestPool = sync.Pool{New: func() any { return new(request) }}
@@ -89,17 +90,30 @@ func (s *session) handleBatch(batch Batch) error {
 	}
 	s.usedCredit.Add(cost)
 	admitted, _ := requestPool.Get().(*request)
-	admitted.session, admitted.batchID, admitted.cost, admitted.runs = s, batch.ID, cost, admitted.runs[:0]
+	*admitted = request{session: s, batchID: batch.ID, isUrgent: batch.IsUrgent, cost: cost, ticket: admitted.ticket, runs: admitted.runs[:0]}
 	s.server.committer.admit(batch, admitted)
 	return nil
 }
 
-// answer takes over a request whose runs are set. It never blocks.
+// answer takes over a request whose runs are set. It never blocks. A plain acknowledgement only frees
+// the gateway's memory, so it waits for flushAnswers unless the gateway could run short of credit.
 func (s *session) answer(answered *request) {
+	isAcknowledged := len(answered.runs) == 1 && answered.runs[0].Verdict == dedup.VerdictAcknowledged
+	canWait := isAcknowledged && !answered.isUrgent && s.usedCredit.Load() < int64(s.server.routes.Load().Credit/4)
 	s.mutex.Lock()
 	s.answered = append(s.answered, answered)
 	s.mutex.Unlock()
-	s.wakeWriter()
+	if !canWait {
+		s.wakeWriter()
+	}
+}
+
+func (s *session) flushAnswers() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.answered) > 0 {
+		s.wakeWriter()
+	}
 }
 
 func (s *session) requestRoutes() {
