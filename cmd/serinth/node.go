@@ -13,7 +13,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/serinth-live/serinth/internal/config"
-	"github.com/serinth-live/serinth/internal/node/aggregator"
 	"github.com/serinth-live/serinth/internal/node/hub"
 	"github.com/serinth-live/serinth/internal/platform"
 	"github.com/serinth-live/serinth/internal/sim/fault"
@@ -24,12 +23,6 @@ func init() {
 	registerCommand(func() *cobra.Command {
 		return newNodeCommand(config.RoleHub, "Run a hub: cue log, venue clock, rendering and API",
 			func(ctx context.Context, env *platform.Environment, _ *world.World) error { return hub.Run(ctx, env) })
-	})
-	registerCommand(func() *cobra.Command {
-		return newNodeCommand(config.RoleAggregator, "Run an aggregator: deduplication and totals",
-			func(ctx context.Context, env *platform.Environment, _ *world.World) error {
-				return aggregator.Run(ctx, env)
-			})
 	})
 }
 
