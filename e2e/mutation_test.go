@@ -62,7 +62,7 @@ var mutations = []mutation{
 		{"internal/api/totals.go", "Shakes: sums.Shakes,", "Shakes: sums.Shakes - sums.Shakes/2*(sums.Reports%2),"},
 	}},
 	{"slow commits", check.TotalsLag, plainShow, []sourceEdit{
-		{"internal/uplink/ingest/committer.go", "time.AfterFunc(", "time.AfterFunc(2500*time.Millisecond + "},
+		{"internal/uplink/ingest/committer.go", "c.replicas.Host.Propose(proposals...)", "time.AfterFunc(2500*time.Millisecond, func() { c.replicas.Host.Propose(proposals...) })"},
 	}},
 	{"uncounted refusals", check.DropAccounting, plainShow, []sourceEdit{
 		{"internal/uplink/dedup/filter.go", "case GetShard(", "case bandID%50 == 0 || GetShard("},

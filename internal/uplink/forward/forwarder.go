@@ -68,14 +68,14 @@ func (f *Forwarder) getElapsed() time.Duration { return time.Since(f.startedAt) 
 func (f *Forwarder) Add(packets [][]byte) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.router.addPackets(packets)
+	f.router.addPackets(f.getElapsed(), packets)
 }
 
 // GetStatus returns the counts of this run.
 func (f *Forwarder) GetStatus() Status {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return f.router.getStatus()
+	return f.router.getStatus(f.getElapsed())
 }
 
 // Flush sends what is queued without waiting for the flush interval, and asks for the verdicts at once.

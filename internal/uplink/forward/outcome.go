@@ -35,6 +35,8 @@ type Status struct {
 	Dropped   uint64 `json:"dropped"`
 	// Queued includes the copies in flight.
 	Queued int `json:"queued"`
+	// OldestQueuedMs is the age of the oldest queued copy. Deferred acknowledgements make up to 300 ms normal.
+	OldestQueuedMs int64 `json:"oldest_queued_ms"`
 	// Resent counts each return of a copy in flight to the queue.
 	Resent uint64 `json:"resent"`
 	// UnroutedShards is the number of shards without a leader to which the gateway is connected.

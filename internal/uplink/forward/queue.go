@@ -1,8 +1,9 @@
 package forward
 
 import (
-	"cmp"
 	"slices"
+	"sort"
+	"time"
 
 	"github.com/serinth-live/serinth/internal/uplink/ingest"
 	"github.com/serinth-live/serinth/radio"
@@ -15,9 +16,9 @@ const maxJoinedCopyCount = 256
 // so that a connection can write them without holding a lock.
 type chunk struct {
 	shard int
-	// serial rises with the time at which the copies were heard.
-	serial uint64
-	copies []byte
+	// heardAt is when the first copy was heard.
+	heardAt time.Duration
+	copies  []byte
 }
 
 func (c chunk) getCopyCount() int { return len(c.copies) / radio.ReportSize }
@@ -32,10 +33,10 @@ type shardQueue struct {
 	expectedSize int
 }
 
-// addCopy appends one report to the fresh copies. serial is given to the chunk if it is new.
-func (q *shardQueue) addCopy(shard int, serial uint64, report []byte) {
+// addCopy appends one report to the fresh copies. heardAt is given to the chunk if it is new.
+func (q *shardQueue) addCopy(shard int, heardAt time.Duration, report []byte) {
 	if len(q.fresh) == 0 || q.fresh[len(q.fresh)-1].getCopyCount() == ingest.MaxBatchSize {
-		q.fresh = append(q.fresh, chunk{shard, serial, make([]byte, 0, q.expectedSize+q.expectedSize/4)})
+		q.fresh = append(q.fresh, chunk{shard, heardAt, make([]byte, 0, q.expectedSize+q.expectedSize/4)})
 	}
 	last := &q.fresh[len(q.fresh)-1]
 	last.copies = append(last.copies, report...)
@@ -54,9 +55,7 @@ func (q *shardQueue) takeFresh() []chunk {
 // addBacklog inserts c by age. It joins the chunk before it if both are small,
 // so that a long outage at a quiet gateway does not leave thousands of tiny batches.
 func (q *shardQueue) addBacklog(c chunk) {
-	position, _ := slices.BinarySearchFunc(q.backlog, c.serial, func(queued chunk, serial uint64) int {
-		return cmp.Compare(queued.serial, serial)
-	})
+	position := sort.Search(len(q.backlog), func(index int) bool { return q.backlog[index].heardAt > c.heardAt })
 	if position > 0 && q.backlog[position-1].getCopyCount()+c.getCopyCount() <= maxJoinedCopyCount {
 		previous := &q.backlog[position-1]
 		previous.copies = slices.Concat(previous.copies, c.copies)

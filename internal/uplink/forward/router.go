@@ -52,10 +52,11 @@ func (r *router) getQueuedCount() int {
 	return int(r.counts[Heard] - r.counts[Acknowledged] - r.counts[Refused] - r.counts[Dropped])
 }
 
-func (r *router) getStatus() Status {
+func (r *router) getStatus(now time.Duration) Status {
 	status := Status{
 		Heard: r.counts[Heard] + r.malformedCount, Acknowledged: r.counts[Acknowledged], Refused: r.counts[Refused] + r.malformedCount,
 		Malformed: r.malformedCount, Dropped: r.counts[Dropped], Queued: r.getQueuedCount(), Resent: r.resentCount,
+		OldestQueuedMs: r.getOldestAge(now).Milliseconds(),
 	}
 	for index := range r.shards {
 		if r.shards[index].leader == nil {
@@ -63,6 +64,26 @@ func (r *router) getStatus() Status {
 		}
 	}
 	return status
+}
+
+// getOldestAge returns how long the oldest copy without a final outcome has waited, or zero if there is none.
+func (r *router) getOldestAge(now time.Duration) time.Duration {
+	oldest := now
+	for index := range r.shards {
+		for _, chunks := range [][]chunk{r.shards[index].backlog, r.shards[index].fresh} {
+			if len(chunks) > 0 {
+				oldest = min(oldest, chunks[0].heardAt)
+			}
+		}
+	}
+	for _, link := range r.links {
+		for _, batch := range link.batches {
+			if !batch.isRerouted {
+				oldest = min(oldest, batch.heardAt)
+			}
+		}
+	}
+	return now - oldest
 }
 
 func (r *router) recordOutcome(outcome Outcome, copies []byte) {
@@ -73,7 +94,7 @@ func (r *router) recordOutcome(outcome Outcome, copies []byte) {
 }
 
 // addPackets queues what the radio heard. It borrows packets.
-func (r *router) addPackets(packets [][]byte) {
+func (r *router) addPackets(now time.Duration, packets [][]byte) {
 	for len(packets) > 0 {
 		heard := r.heardBuffer[:0]
 		for ; len(packets) > 0 && len(heard) < ingest.MaxBatchSize*radio.ReportSize; packets = packets[1:] {
@@ -84,12 +105,11 @@ func (r *router) addPackets(packets [][]byte) {
 			}
 		}
 		r.heardBuffer = heard
-		r.addCopies(heard)
+		r.addCopies(now, heard)
 	}
 }
 
-func (r *router) addCopies(copies []byte) {
-	serial := r.counts[Heard]
+func (r *router) addCopies(now time.Duration, copies []byte) {
 	r.recordOutcome(Heard, copies)
 	for r.getQueuedCount() > QueueCapacity {
 		if !r.dropOldestBacklog() {
@@ -100,7 +120,7 @@ func (r *router) addCopies(copies []byte) {
 	}
 	for ; len(copies) > 0; copies = copies[radio.ReportSize:] {
 		shard := dedup.GetShard((*radio.RawReport)(copies).BandID(), len(r.shards))
-		r.shards[shard].addCopy(shard, serial, copies[:radio.ReportSize])
+		r.shards[shard].addCopy(shard, now, copies[:radio.ReportSize])
 	}
 }
 
@@ -108,7 +128,7 @@ func (r *router) dropOldestBacklog() bool {
 	var oldest *shardState
 	for index := range r.shards {
 		shard := &r.shards[index]
-		if len(shard.backlog) > 0 && (oldest == nil || shard.backlog[0].serial < oldest.backlog[0].serial) {
+		if len(shard.backlog) > 0 && (oldest == nil || shard.backlog[0].heardAt < oldest.backlog[0].heardAt) {
 			oldest = shard
 		}
 	}
@@ -166,7 +186,7 @@ func (r *router) handleVerdicts(now time.Duration, from *link, batchID uint32, r
 	if batch.isRerouted {
 		return nil
 	}
-	retried, remaining := chunk{shard: batch.shard, serial: batch.serial}, batch.copies
+	retried, remaining := chunk{shard: batch.shard, heardAt: batch.heardAt}, batch.copies
 	for _, run := range runs {
 		copies := remaining[:run.CopyCount*radio.ReportSize]
 		remaining = remaining[len(copies):]

@@ -53,7 +53,7 @@ func (f *fixture) hear(count int) {
 		binary.LittleEndian.PutUint32(packet, f.copyCount)
 		f.copyCount++
 	}
-	f.addPackets(packets)
+	f.addPackets(f.now, packets)
 }
 
 // announce makes from claim every shard in term, or none if term is 0.
@@ -92,17 +92,20 @@ func TestEachVerdictSettlesItsOwnCopies(t *testing.T) {
 	f := newFixture(t, 1)
 	leader := f.connect(0, 1)
 	f.hear(6)
-	f.addPackets([][]byte{make([]byte, radio.ReportSize-1), nil})
+	f.addPackets(f.now, [][]byte{make([]byte, radio.ReportSize-1), nil})
 	f.answer(leader, f.flushTo(leader)[0].ID, repeatVerdict(dedup.VerdictAcknowledged, 2), repeatVerdict(dedup.VerdictRetryLater, 1),
 		repeatVerdict(dedup.VerdictBadMAC, 1), repeatVerdict(dedup.VerdictNotLeader, 1), repeatVerdict(dedup.VerdictCount, 1))
-	if expected := (Status{Heard: 8, Acknowledged: 2, Refused: 4, Malformed: 2, Queued: 2, Resent: 2}); f.getStatus() != expected {
-		t.Errorf("status is %+v, expected %+v", f.getStatus(), expected)
+	if expected := (Status{Heard: 8, Acknowledged: 2, Refused: 4, Malformed: 2, Queued: 2, Resent: 2}); f.getStatus(f.now) != expected {
+		t.Errorf("status is %+v, expected %+v", f.getStatus(f.now), expected)
 	}
 	f.hear(1)
 	if batches := f.flushTo(leader); len(batches) != 1 || !slices.Equal(getNumbers(batches[0].Copies), []uint32{6}) {
 		t.Errorf("during the backoff the flush has %v, expected only the fresh copy", batches)
 	}
 	f.now += overloadBackoff
+	if age := f.getOldestAge(f.now); age != overloadBackoff {
+		t.Errorf("oldest copy has waited %v, expected %v", age, overloadBackoff)
+	}
 	if batches := f.flushTo(leader); len(batches) != 1 || !slices.Equal(getNumbers(batches[0].Copies), []uint32{2, 4}) {
 		t.Errorf("after the backoff the flush has %v, expected copies 2 and 4", batches)
 	}
@@ -125,7 +128,7 @@ func TestSilentLeaderIsLeftWhenItsSuccessorAnnounces(t *testing.T) {
 	}
 	f.answer(paused, original.ID, repeatVerdict(dedup.VerdictRetryLater, 3))
 	f.answer(successor, resent[0].ID, repeatVerdict(dedup.VerdictAcknowledged, 3))
-	if status := f.getStatus(); status.Acknowledged != 3 || status.Queued != 0 || paused.usedCredit != 0 {
+	if status := f.getStatus(f.now); status.Acknowledged != 3 || status.Queued != 0 || paused.usedCredit != 0 {
 		t.Errorf("status is %+v, and the old leader's link uses %d credit", status, paused.usedCredit)
 	}
 }
@@ -150,7 +153,7 @@ func TestOverflowDropsTheOldestAndCountsThem(t *testing.T) {
 	f.hear(QueueCapacity + 10) // Without a backlog, the newest have to go.
 	f.flush(f.now)
 	f.hear(1000)
-	status := f.getStatus()
+	status := f.getStatus(f.now)
 	if status.Queued > QueueCapacity || status.Dropped < 1010 || status.Dropped > 1010+ingest.MaxBatchSize {
 		t.Errorf("status is %+v", status)
 	}
@@ -169,8 +172,8 @@ func TestWrongAnswerSettlesNothing(t *testing.T) {
 			t.Errorf("%d verdicts for batch %d were accepted", count, answeredID)
 		}
 	}
-	if leader.isStalled(minStallTimeout) || !leader.isStalled(minStallTimeout+1) || f.getStatus().Queued != 3 {
-		t.Errorf("link does not stall at its timeout, or the status is wrong: %+v", f.getStatus())
+	if leader.isStalled(minStallTimeout) || !leader.isStalled(minStallTimeout+1) || f.getStatus(f.now).Queued != 3 {
+		t.Errorf("link does not stall at its timeout, or the status is wrong: %+v", f.getStatus(f.now))
 	}
 }
 
@@ -213,7 +216,7 @@ func TestEveryCopyGetsExactlyOneOutcome(t *testing.T) {
 			f.flush(f.now)
 			answerAll(leader, func() dedup.Verdict { return dedup.VerdictAcknowledged })
 		}
-		if status := f.getStatus(); status.Queued != 0 || slices.Contains(slices.Collect(maps.Values(f.outcomes)), Heard) {
+		if status := f.getStatus(f.now); status.Queued != 0 || slices.Contains(slices.Collect(maps.Values(f.outcomes)), Heard) {
 			t.Fatalf("copies remain after a healthy period: %+v", status)
 		}
 	})
