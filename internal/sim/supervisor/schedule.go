@@ -35,10 +35,33 @@ func deriveFaults(s *scenario.Scenario, previous *world.State, schedule world.Sc
 			isResolved, wasResolved = schedule.ShowStart != world.Never, previous.ShowStart != world.Never
 		}
 		if isResolved && !wasResolved {
-			faults = append(faults, world.NewFault(event, s.ResolveTargets(event.Targets, leader.Name), start, schedule.ShowEnd))
+			fault := world.NewFault(event, s.ResolveTargets(event.Targets, leader.Name), start, schedule.ShowEnd)
+			if fault.End == world.Never && canCostQuorum(s, event) {
+				fault.End = schedule.ShowEnd // Without a quorum, no promise could be checked.
+			}
+			faults = append(faults, fault)
 		}
 	}
 	return faults
+}
+
+// canCostQuorum reports whether processes of more than one hub machine are down, or have to
+// start, from the time of a lasting kill on. A node that starts waits for every voter.
+func canCostQuorum(s *scenario.Scenario, kill scenario.Event) bool {
+	machines := map[int]bool{}
+	for index, event := range s.Events {
+		stopsProcess := event.Action.IsKill() || event.Action == scenario.ActionFullDisk
+		if !stopsProcess || event.Duration > 0 && event.At+event.Duration < kill.At {
+			continue
+		}
+		// Any hub can be the leader, so it counts as a machine of its own.
+		for _, name := range s.ResolveTargets(event.Targets, config.NewName(config.RoleHub, s.CountMachines()+index)) {
+			if name.Role() != config.RoleGateway {
+				machines[name.Index()] = true
+			}
+		}
+	}
+	return len(machines) > 1
 }
 
 func hasLeaderTarget(event scenario.Event) bool {

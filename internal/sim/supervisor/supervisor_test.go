@@ -42,6 +42,29 @@ func TestFaultsAreDerivedOnceWhenTheirTargetsAreKnown(t *testing.T) {
 	}
 }
 
+func TestLastingKillEndsWithShowOnlyIfItCanCostQuorum(t *testing.T) {
+	newKill := func(at, duration time.Duration, target scenario.Target) scenario.Event {
+		return scenario.Event{At: at, Duration: duration, Action: scenario.ActionKill, Targets: scenario.Targets{target}}
+	}
+	const showEnd = 1000
+	for name, test := range map[string]struct {
+		other       scenario.Event
+		expectedEnd int64
+	}{
+		"same machine":    {newKill(60, 0, "aggregator/0"), world.Never},
+		"gateway":         {newKill(60, 0, "gateway/1"), world.Never},
+		"earlier restart": {newKill(10, 10, "hub/1"), world.Never},
+		"later restart":   {newKill(60, 10, "hub/1"), showEnd},
+		"leader":          {newKill(10, 0, scenario.TargetLeader), showEnd},
+	} {
+		s := scenario.NewDefault()
+		s.Events = []scenario.Event{newKill(50, 0, "hub/0"), test.other}
+		if got := deriveFaults(s, world.NewState(), world.Schedule{ShowEnd: showEnd}, nil)[0].End; got != test.expectedEnd {
+			t.Errorf("%s: the kill ends at %d, expected %d", name, got, test.expectedEnd)
+		}
+	}
+}
+
 func TestMachinesShareCoresOnlyWithThemselves(t *testing.T) {
 	members := []config.Member{{Name: "hub/0"}, {Name: "hub/1"}, {Name: "aggregator/1"}, {Name: "gateway/0"}}
 	assignment, _ := divideCores(members, []int{4, 5, 6, 7, 9}, 2)

@@ -53,7 +53,7 @@ type Fault struct {
 	scenario.Event
 	Nodes []config.Name `json:"nodes,omitempty"`
 	// Start and End bound the fault, with End excluded. They are equal for an instant action.
-	// A fault ends with the show at the latest, except a kill without a duration, whose End is [Never].
+	// A fault ends with the show at the latest, except a kill without a duration, whose End can be [Never].
 	Start int64 `json:"start"`
 	End   int64 `json:"end"`
 }
