@@ -63,6 +63,9 @@ type Options struct {
 	// CompactionSize is the number of log bytes after which the host takes snapshots.
 	// It grows with the size of the snapshots. Zero selects 16 MiB.
 	CompactionSize int
+	// IsCommitDeferred lets followers apply an entry up to 40 ms after the leader, which saves a packet for each
+	// commit and follower. Read barriers are unaffected. Leave it off where followers act on entries at once.
+	IsCommitDeferred bool
 }
 
 // Status is a replica's view of its group. Its slices must not be modified.

@@ -76,7 +76,9 @@ func Open(env *platform.Environment, endpoint *transport.Endpoint, options Optio
 		writeSignal: make(signal, 1), taskSignal: make(signal, 1), captures: make(chan capture, 1),
 		groups: map[GroupID]*Group{}, peers: map[core.NodeID]*peer{}, learnedMembers: map[config.Name]config.Member{},
 	}
-	h.node = core.NewNode(core.Config{ID: h.id, Seed: rand.Uint64(), CompactionSize: cmp.Or(options.CompactionSize, defaultCompactionSize)})
+	h.node = core.NewNode(core.Config{
+		ID: h.id, Seed: rand.Uint64(), CompactionSize: cmp.Or(options.CompactionSize, defaultCompactionSize), IsCommitDeferred: options.IsCommitDeferred,
+	})
 	initial, groupOptions := map[GroupID]core.Membership{}, map[GroupID]GroupOptions{}
 	for _, group := range options.Groups {
 		membership, err := h.parseMembership(group.Membership)

@@ -11,7 +11,7 @@ import (
 // maxBackoffShift limits the doubling of the election timeout over terms without a leader.
 const maxBackoffShift = 4
 
-// election holds a replica's timers. All are tick numbers.
+// election holds a replica's timers. Times are tick numbers.
 type election struct {
 	preferredLeader NodeID
 	// lastLeader is the most recent leader, which led lastLeaderTerm.
@@ -25,7 +25,9 @@ type election struct {
 	heardAt map[NodeID]int
 	// electedAt is when this replica became the leader.
 	electedAt int
-	placement placement
+	// isSendingHeartbeats distinguishes regular heartbeats from those that confirm a read.
+	isSendingHeartbeats bool
+	placement           placement
 }
 
 func (r *replica) observeMessage(message *pb.Message) {
@@ -45,8 +47,10 @@ func (r *replica) observeRoleChange(previousTerm uint64, previousRole raft.State
 	if r.leader != 0 {
 		e.lastLeader, e.lastLeaderTerm = r.leader, r.log.state.Term
 		r.reads.isRoundDue = true
-	} else if r.log.state.Term != previousTerm || previousRole == raft.StateLeader {
+	} else if r.log.state.Term != previousTerm {
 		r.scheduleNextCampaign()
+	} else if previousRole == raft.StateLeader { // It stepped down, so the others go first.
+		e.campaignAt = r.node.tick + 2*electionTicks
 	}
 	if r.role == raft.StateLeader {
 		e.electedAt, e.placement = r.node.tick, placement{}
@@ -67,11 +71,11 @@ func (r *replica) scheduleFirstCampaign(delayTicks int) {
 // scheduleNextCampaign leaves an election in progress time to finish, however slow all links or disks are.
 func (r *replica) scheduleNextCampaign() {
 	failedCount := 0
-	if e := &r.election; e.lastLeaderTerm != 0 && r.log.state.Term > e.lastLeaderTerm {
+	if e := &r.election; r.log.state.Term > e.lastLeaderTerm {
 		failedCount = int(min(r.log.state.Term-e.lastLeaderTerm-1, maxBackoffShift))
 	}
 	timeout := leaseTicks<<failedCount + 2*convertToTicks(min(r.node.health.delay, maxDelay))
-	r.election.campaignAt = r.node.tick + timeout + r.node.random.IntN(leaseTicks)
+	r.election.campaignAt = r.node.tick + timeout + r.node.random.IntN(timeout)
 }
 
 // listSuccessors orders the voters other than leader. Groups with the same
@@ -130,7 +134,10 @@ func (r *replica) tickLeader() {
 		return
 	}
 	if r.node.tick%heartbeatTicks == 0 { // All groups send in the same tick, and so in one packet for each peer.
+		r.election.isSendingHeartbeats = true
 		r.getRaw().Tick()
+		r.processReady()
+		r.election.isSendingHeartbeats = false
 	}
 	r.tickPlacement()
 	r.tickMembership()

@@ -9,7 +9,13 @@ const (
 	// maxDelay is the delay of a node whose writes fail, and the most that a delay extends a timeout by.
 	maxDelay = 2 * time.Second
 	// slowMargin is above the scheduling and sync noise of a healthy machine, and well below the lag budget.
-	slowMargin = 40 * time.Millisecond
+	slowMargin = 30 * time.Millisecond
+	// closeRoundTrip is the longest round trip of a healthy link.
+	closeRoundTrip = slowMargin / 2
+	// maxEchoInterval is the longest time between echoes on a healthy link, where the two ends' pings drift past each other.
+	maxEchoInterval = 2 * heartbeatTicks * TickInterval
+	// roundTripSmoothing is the time constant, in ticks, of a peer's mean round trip.
+	roundTripSmoothing = 6
 	// writeMemoryTicks is how long the duration of a write describes an idle disk.
 	writeMemoryTicks = 250
 	// pingMemoryTicks is how long a ping describes its sender.
@@ -37,7 +43,9 @@ type peerHealth struct {
 	isEchoDue  bool
 	receivedAt time.Duration
 	heardAt    int
-	roundTrips recentMinimum
+	// lastRoundTrip was measured at echoedAt. roundTrip is its moving mean, including the time for which
+	// echoes were overdue: a lossy link has some short round trips, but stalls at each retransmission.
+	echoedAt, lastRoundTrip, roundTrip time.Duration
 }
 
 // health estimates how long a commit would take with this node, or a peer, as the leader.
@@ -70,8 +78,10 @@ func (n *Node) updateHealth(now time.Duration) {
 	}
 	roundTrip, isMeasured := maxDelay, false
 	for _, peer := range h.peers {
+		sample := min(peer.lastRoundTrip+max(0, now-peer.echoedAt-maxEchoInterval), maxDelay)
+		peer.roundTrip += (sample - peer.roundTrip) / roundTripSmoothing
 		if n.tick-peer.heardAt <= pingMemoryTicks {
-			roundTrip, isMeasured = min(roundTrip, peer.roundTrips.getMinimum()), true
+			roundTrip, isMeasured = min(roundTrip, peer.roundTrip), true
 		}
 	}
 	if h.roundTrip = 0; isMeasured {
@@ -105,12 +115,12 @@ func (n *Node) sendPings(now time.Duration) {
 func (n *Node) receivePing(now time.Duration, id NodeID, ping *Ping) {
 	peer := n.health.peers[id]
 	if peer == nil {
-		peer = &peerHealth{}
+		peer = &peerHealth{echoedAt: now}
 		n.health.peers[id] = peer
 	}
 	peer.ping, peer.isEchoDue, peer.receivedAt, peer.heardAt = *ping, true, now, n.tick
 	if ping.Echo != 0 {
-		peer.roundTrips.addSample(max(0, now-ping.Echo))
+		peer.echoedAt, peer.lastRoundTrip = now, max(0, now-ping.Echo)
 	}
 }
 

@@ -14,6 +14,8 @@ type Config struct {
 	Seed uint64
 	// CompactionSize is the least number of log bytes between snapshots.
 	CompactionSize int
+	// IsCommitDeferred lets followers learn of a commit up to a heartbeat interval late.
+	IsCommitDeferred bool
 }
 
 // GroupConfig configures one replica.
@@ -32,6 +34,8 @@ type Node struct {
 	// replicas is sorted by group.
 	replicas []*replica
 	output   Output
+	// deferred holds the envelopes that wait for another one to their peer.
+	deferred []Envelope
 	health   health
 	disk     disk
 }
@@ -84,6 +88,9 @@ func (n *Node) Tick(now time.Duration) {
 		r.tickElection()
 		r.tickReads()
 	}
+	if n.tick%heartbeatTicks == 0 {
+		n.sendDeferred()
+	}
 	n.tickCompaction()
 }
 
@@ -114,10 +121,6 @@ func (n *Node) TakeOutput() Output {
 	output := n.output
 	n.output = Output{Envelopes: output.Envelopes[:0], Transfers: output.Transfers[:0], Tasks: output.Tasks[:0]}
 	return output
-}
-
-func (n *Node) sendEnvelope(envelope Envelope) {
-	n.output.Envelopes = append(n.output.Envelopes, envelope)
 }
 
 func (n *Node) addTask(task Task) { n.output.Tasks = append(n.output.Tasks, task) }

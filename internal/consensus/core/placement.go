@@ -30,7 +30,10 @@ type placement struct {
 func (r *replica) tickPlacement() {
 	n, p := r.node, &r.election.placement
 	p.commits[n.tick%len(p.commits)] = r.log.state.Commit
-	if p.successor != 0 && n.tick >= p.deadline {
+	if p.successor != 0 && n.tick >= p.deadline && n.isSlowerThan(p.successor) {
+		r.stepDown() // The link is too poor even for a handover. The others can elect a leader without it.
+		return
+	} else if p.successor != 0 && n.tick >= p.deadline {
 		r.getRaw().TransferLeader(n.config.ID) // The library's way to abandon a transfer.
 		p.successor = 0
 	}
@@ -58,7 +61,7 @@ func (r *replica) tickPlacement() {
 func (r *replica) isPreferredLeaderHealthy() bool {
 	id := r.election.preferredLeader
 	delay, isKnown := r.node.getPeerDelay(id)
-	return isKnown && r.log.membership.HasVoter(id) && r.isResponsive(id) && delay <= r.node.health.delay+slowMargin
+	return isKnown && r.log.membership.HasVoter(id) && r.isResponsive(id) && delay <= (3*r.node.health.delay+slowMargin)/2
 }
 
 // isReplicating reports whether the member id holds what was committed a moment ago.
@@ -73,7 +76,7 @@ func (r *replica) isReadyToLead(id NodeID) bool {
 func (r *replica) startHandover(successor NodeID) {
 	p := &r.election.placement
 	delay, _ := r.node.getPeerDelay(successor)
-	p.successor, p.deadline = successor, r.node.tick+handoverTicks+2*convertToTicks(min(delay+r.node.health.roundTrip, maxDelay))
+	p.successor, p.deadline = successor, r.node.tick+handoverTicks+2*convertToTicks(min(delay, maxDelay))
 	p.slowTickCount, p.preferredTickCount = 0, 0
 	r.getRaw().TransferLeader(successor)
 }

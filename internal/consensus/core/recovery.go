@@ -198,7 +198,7 @@ func (r *replica) evaluateRound() {
 	if c.phase == phaseProbing {
 		c.phase = phaseCatchingUp
 		r.log.state.Term, r.log.state.Vote = max(r.log.state.Term, c.highestTerm), r.node.config.ID
-		r.durability.isDirty = true
+		r.durability.isDirty, r.election.lastLeaderTerm = true, r.log.state.Term
 		r.createRawNode()
 	}
 	r.updateRecovery()

@@ -34,7 +34,9 @@ type replica struct {
 	role   raft.StateType
 	// applied is the last entry passed on as a task.
 	applied Position
-	status  Status
+	// lastAcknowledged is the term and the index of the last acknowledgement sent.
+	lastAcknowledged Position
+	status           Status
 	// target is the membership that this replica moves the group to while it leads. It may be zero.
 	target Membership
 
@@ -167,7 +169,7 @@ func (r *replica) deliverMessage(message *pb.Message) {
 	if message.GetTo() == r.node.config.ID {
 		r.stepMessage(message)
 	} else {
-		r.node.sendEnvelope(Envelope{Peer: message.GetTo(), Group: r.id, Raft: message})
+		r.sendMessage(message)
 	}
 }
 

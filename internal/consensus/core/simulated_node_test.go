@@ -43,7 +43,7 @@ func (n *simulatedNode) startProcess() {
 	if err != nil || len(contents.Damage) > 0 && !n.hasLostData {
 		panic(fmt.Sprintf("open store of node %d: error %v, damage %v", n.id, err, contents.Damage))
 	}
-	p := &process{node: n, store: store, core: core.NewNode(core.Config{ID: n.id, Seed: n.random.Uint64(), CompactionSize: n.compactionSize})}
+	p := &process{node: n, store: store, core: core.NewNode(core.Config{ID: n.id, Seed: n.random.Uint64(), CompactionSize: n.compactionSize, IsCommitDeferred: n.isCommitDeferred})}
 	n.process = p
 	n.counts["starts"]++
 	for _, group := range n.groups {
@@ -92,9 +92,7 @@ func (p *process) runCall(call func()) {
 	call()
 	output := p.core.TakeOutput()
 	envelopes, transfers, tasks := slices.Clone(output.Envelopes), slices.Clone(output.Transfers), slices.Clone(output.Tasks)
-	for _, envelope := range envelopes {
-		n.sendEnvelope(n.id, envelope)
-	}
+	n.sendEnvelopes(n.id, envelopes)
 	for _, transfer := range transfers {
 		p.scheduleCall(n.drawDuration(5*time.Millisecond), func() { p.sendSnapshot(transfer) })
 	}

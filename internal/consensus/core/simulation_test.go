@@ -42,6 +42,8 @@ type link struct {
 	blockedUntil, heldUntil time.Duration
 	delay                   time.Duration
 	lastArrival             time.Duration
+	// retransmissionRate is the share of packets that are lost once, and then hold up the link as in TCP.
+	retransmissionRate float64
 }
 
 // simulation runs real cores and log stores on a simulated clock, network and disks. Its seed determines everything.
@@ -56,6 +58,7 @@ type simulation struct {
 	groups  []core.GroupConfig
 	history []*groupHistory
 
+	isCommitDeferred                   bool
 	compactionSize                     int
 	lossRate, duplicateRate, strayRate float64
 	// isDropped, if not nil, filters the envelopes that from sends. onSent is called after a node has sent its output.
@@ -66,7 +69,7 @@ type simulation struct {
 
 // newSimulation bootstraps groupCount groups with membership, on nodeCount nodes. Group N prefers voter N.
 func newSimulation(seed uint64, nodeCount, groupCount int, membership core.Membership) *simulation {
-	s := &simulation{random: rand.New(rand.NewPCG(seed, 0)), nodes: []*simulatedNode{nil}, compactionSize: 1 << 20, counts: map[string]int{}}
+	s := &simulation{random: rand.New(rand.NewPCG(seed, 0)), nodes: []*simulatedNode{nil}, isCommitDeferred: seed%3 != 0, compactionSize: 1 << 20, counts: map[string]int{}}
 	initial := map[core.GroupID]core.Membership{}
 	for id := range core.GroupID(groupCount) {
 		initial[id] = membership
@@ -143,6 +146,9 @@ func (s *simulation) sendPacket(from, to core.NodeID, deliver func(*process)) bo
 		return false
 	}
 	arrival := max(s.now, l.heldUntil) + l.delay + 100*time.Microsecond + s.drawDuration(900*time.Microsecond)
+	for timeout := 2*l.delay + 30*time.Millisecond; l.retransmissionRate > 0 && s.drawBool(l.retransmissionRate); timeout = max(2*timeout, 200*time.Millisecond) {
+		arrival += timeout
+	}
 	if s.drawBool(s.strayRate) {
 		arrival += s.drawDuration(drawValue(s, 20*time.Millisecond, 200*time.Millisecond, 2*time.Second))
 	} else {
@@ -157,22 +163,34 @@ func (s *simulation) sendPacket(from, to core.NodeID, deliver func(*process)) bo
 	return true
 }
 
-func (s *simulation) sendEnvelope(from core.NodeID, envelope core.Envelope) {
-	if s.isDropped != nil && s.isDropped(from, envelope) {
-		return
+// sendEnvelopes sends one packet to each peer, as the host does.
+func (s *simulation) sendEnvelopes(from core.NodeID, envelopes []core.Envelope) {
+	var packets [maxNodeCount + 1][]core.Envelope
+	for _, envelope := range envelopes {
+		if s.isDropped == nil || !s.isDropped(from, envelope) {
+			packets[envelope.Peer] = append(packets[envelope.Peer], envelope)
+		}
 	}
-	for isSending := true; isSending; isSending = s.drawBool(s.duplicateRate) {
-		s.sendPacket(from, envelope.Peer, func(p *process) {
-			received := envelope
-			if received.Peer = from; envelope.Raft != nil {
-				received.Raft = proto.Clone(envelope.Raft).(*pb.Message)
-				if err := core.ValidateMessage(received.Raft, from, envelope.Peer); err != nil {
-					panic(err)
+	for to, packet := range packets {
+		for isSending := len(packet) > 0; isSending; isSending = s.drawBool(s.duplicateRate) {
+			s.counts["packets"]++
+			s.sendPacket(from, core.NodeID(to), func(p *process) {
+				for _, envelope := range packet {
+					p.receiveEnvelope(from, envelope)
 				}
-			}
-			p.core.Receive(s.now, received)
-		})
+			})
+		}
 	}
+}
+
+func (p *process) receiveEnvelope(from core.NodeID, envelope core.Envelope) {
+	if envelope.Peer = from; envelope.Raft != nil {
+		envelope.Raft = proto.Clone(envelope.Raft).(*pb.Message)
+		if err := core.ValidateMessage(envelope.Raft, from, p.node.id); err != nil {
+			panic(err)
+		}
+	}
+	p.core.Receive(p.node.now, envelope)
 }
 
 // findLeader returns the running leader of group with the highest term, or nil.

@@ -34,8 +34,9 @@ func Open(env *platform.Environment, endpoint *transport.Endpoint, getView func(
 		statusChanges: control.NewValue(struct{}{}), failures: make(chan error, 1),
 	}
 	options := consensus.Options{
-		NewStateMachine: s.createReplica,
-		ResolvePeer:     func(name config.Name) (config.Member, bool) { return getView().GetMember(name) },
+		NewStateMachine:  s.createReplica,
+		IsCommitDeferred: true,
+		ResolvePeer:      func(name config.Name) (config.Member, bool) { return getView().GetMember(name) },
 	}
 	for shard, replicas := range view.Shards {
 		if slices.Contains(replicas, env.Config.Name) {
