@@ -40,3 +40,5 @@ require (
 	golang.org/x/tools v0.52.0 // indirect
 	google.golang.org/protobuf v1.36.12
 )
+
+ignore ./node_modules
