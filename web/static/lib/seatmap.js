@@ -34,7 +34,9 @@ export class SeatMap {
     this.#origin = { x: minX - padding / 2 / this.#scale, y: maxY + padding / 2 / this.#scale };
     canvas.width = Math.ceil(width * this.#scale) + padding;
     canvas.height = Math.ceil(height * this.#scale) + padding;
-    this.#dotSize = Math.min(maxDotSize, Math.max(1, Math.round(0.85 * this.#scale * estimateSpacing(seats, Math.max(width, height)))));
+    // Gaps between dots of a few pixels would show as moiré, so small dots overlap instead.
+    const spacing = this.#scale * estimateSpacing(seats, Math.max(width, height));
+    this.#dotSize = spacing < 4 ? Math.ceil(spacing + 0.3) : Math.min(maxDotSize, Math.round(0.8 * spacing));
     this.#context = /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d"));
     this.#image = this.#context.createImageData(canvas.width, canvas.height);
     this.#pixels = new Uint32Array(this.#image.data.buffer);

@@ -3,7 +3,7 @@
 import { createElement, getElement, setText, updateChildren } from "../lib/dom.js";
 import { cluster } from "./state.js";
 
-const maxLiveAlertCount = 3;
+const maxLiveAlertCount = 2;
 
 /** @param {API.Alert} alert */
 function createAlert({ severity, node, message, action }) {

@@ -69,7 +69,7 @@ export function showCueForm(container, cue, effects, handleChange) {
   /** @type {Field[]} */
   const layerFields = [
     { key: "effect", label: "Effect", type: "choice", choices: effects.map((effect) => effect.name), isRequired: true },
-    { key: "sections", label: "Sections", type: "list", hint: "the whole venue", isWide: true },
+    { key: "sections", label: "Sections", type: "list", hint: "the whole venue" },
     { key: "opacity", label: "Opacity (0 to 1)", type: "number", hint: "1" },
     { key: "blend", label: "Blend", type: "choice", choices: ["add", "multiply"], hint: "over" },
   ];

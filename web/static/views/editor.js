@@ -12,7 +12,7 @@ import { playback, refreshPlayback, sendPlaybackCommand, show } from "./state.js
 
 /** @type {import("../lib/fields.js").Field[]} */
 const showFields = [
-  { key: "name", label: "Show name", type: "text" },
+  { key: "name", label: "Show name", type: "text", isWide: true },
   { key: "min_go_interval", label: "Double-GO guard (s)", type: "number", hint: "0.3" },
 ];
 
