@@ -10,6 +10,7 @@ import (
 
 	"github.com/serinth-live/serinth/internal/downlink/input/protocol"
 	"github.com/serinth-live/serinth/internal/downlink/show"
+	"github.com/serinth-live/serinth/radio"
 )
 
 const feedbackInterval = 500 * time.Millisecond
@@ -22,16 +23,18 @@ type Scores struct {
 	LeaderSection, LeaderRow, LeaderSeat string
 }
 
-// runFallback fires the fallback cue when a live source's hold time ends, until ctx ends. It fires once for
-// each loss, and only during the fade, so a live cue that starts without a source waits in black.
+// runFallback fires the fallback cue once for each loss of the live source, when its hold time ends, until ctx ends.
 func (s *Service) runFallback(ctx context.Context) {
+	var handledLoss radio.VenueTime
 	for ctx.Err() == nil {
 		frame, changed := s.live.newestFrame.Watch()
 		current := s.layout.Get()
-		if stored, _ := s.live.getFrame(frame); current.Settings.FallbackCue != "" && stored.picture != nil {
-			elapsed := getSampleTime(frame).Sub(stored.picture.lostAt) - current.getHold()
-			if elapsed > 0 && elapsed < current.getFade()+maxPressAge {
-				s.fireFallback(ctx, current, stored)
+		stored, _ := s.live.getFrame(frame)
+		if p := stored.picture; p != nil && current.Settings.FallbackCue != "" && p.lostAt != handledLoss && getSampleTime(frame).Sub(p.lostAt) > current.getHold() {
+			handledLoss = p.lostAt
+			if err := s.fireFallback(ctx, current, stored); err != nil {
+				s.commandCounts.WithLabelValues("failed").Inc()
+				s.env.Logger.Warn("fallback cue was not fired", "cue", current.Settings.FallbackCue, "error", err)
 			}
 		}
 		select {
@@ -41,18 +44,17 @@ func (s *Service) runFallback(ctx context.Context) {
 	}
 }
 
-func (s *Service) fireFallback(ctx context.Context, current *layout, lost liveFrame) {
-	// Whatever was fired since the loss, by an operator or by this function, stays.
+// fireFallback leaves alone a cue that was fired since the loss, so a live cue without a source waits in black.
+func (s *Service) fireFallback(ctx context.Context, current *layout, lost liveFrame) error {
 	state := s.desk.Playback.Get()
 	if getSampleTime(state.GetStatus().StartFrame) > lost.picture.lostAt || !state.Timeline.GetEntry(lost.frame).HasEffect(lost.frame, show.EffectLive) {
-		return
+		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, maxPressAge)
+	ctx, cancel := context.WithTimeout(ctx, maxStateAge)
 	defer cancel()
 	request := show.GoToRequest{Number: current.Settings.FallbackCue, FadeSeconds: new(show.Seconds(current.getFade().Seconds()))}
-	if _, err := s.desk.Playback.GoTo(ctx, fmt.Sprint("input/fallback/", lost.picture.lostAt), request); err != nil {
-		s.commandCounts.WithLabelValues("failed").Inc()
-	}
+	_, err := s.desk.Playback.GoTo(ctx, fmt.Sprint("input/fallback/", lost.picture.lostAt), request)
+	return err
 }
 
 // runFeedback sends the scores to each OSC input's feedback address until ctx ends.

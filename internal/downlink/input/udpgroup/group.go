@@ -1,7 +1,6 @@
 package udpgroup
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -15,8 +14,9 @@ const (
 	// groupsPerSocket is the default of net.ipv4.igmp_max_memberships.
 	groupsPerSocket = 20
 	maxSocketCount  = 320
-	// defaultSocketBufferSize is what each socket asks for. The kernel limits it to net.core.rmem_max, and doubles it.
-	defaultSocketBufferSize = 4 << 20
+	// socketBufferSize is the default of net.core.rmem_max, which the kernel doubles. Asking for no more
+	// makes tuned and stock machines behave alike.
+	socketBufferSize = 212992
 )
 
 // Options describes a port.
@@ -32,9 +32,6 @@ type Options struct {
 	// KeyOffset is the offset of a byte that varies among datagrams, and selects the socket of each. With 0
 	// the choice is random. Broadcast needs a key. Multicast needs 0, as it goes to the socket that joined.
 	KeyOffset int
-
-	// socketBufferSize lets tests ask for no more than a stock kernel gives.
-	socketBufferSize int
 }
 
 // Group is the sockets of one port.
@@ -85,7 +82,7 @@ func (g *Group) addSocket() error {
 		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1),
 		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1),
 		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1),
-		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, cmp.Or(g.options.socketBufferSize, defaultSocketBufferSize)),
+		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, socketBufferSize),
 		unix.SetsockoptInt(descriptor, unix.IPPROTO_IP, unix.IP_MULTICAST_ALL, 0),
 		unix.Bind(descriptor, newSocketAddress(g.options.Address)),
 	)

@@ -13,16 +13,14 @@ import (
 )
 
 const (
-	stockBufferSize = 212992 // The default of net.core.rmem_max.
-	universeCount   = 365
-	sacnPacketSize  = 638
+	universeCount  = 365
+	sacnPacketSize = 638
 )
 
-// openGroup opens a group with stock buffers on a random port.
+// openGroup opens a group on a random port.
 func openGroup(t *testing.T, host string, options Options) *Group {
 	t.Helper()
 	options.Address = netip.AddrPortFrom(netip.MustParseAddr(host), uint16(10000+rand.IntN(20000)))
-	options.socketBufferSize = stockBufferSize
 	group, err := Open(options)
 	if err != nil {
 		t.Fatal(err)

@@ -1,0 +1,133 @@
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/serinth-live/serinth/client"
+	"github.com/serinth-live/serinth/internal/downlink/input/protocol"
+	"github.com/serinth-live/serinth/internal/downlink/input/protocol/protocoltest"
+	"github.com/serinth-live/serinth/internal/sim/crowd"
+	"github.com/serinth-live/serinth/internal/sim/scenario"
+	"github.com/serinth-live/serinth/internal/sim/simtest"
+	"github.com/serinth-live/serinth/radio"
+)
+
+const (
+	arenaSeatCount = 62000
+	sourcePeriod   = time.Second / 44
+	sourcePort     = 5568
+)
+
+// numberedSource sends synchronised sACN noise, in which the first pixel of each universe is the frame's number.
+type numberedSource struct {
+	desk loopbackDesk
+	// sentAt holds the time, in Unix nanoseconds, at which each frame's last packet went to the primary.
+	sentAt      [1 << 16]atomic.Int64
+	packetCount uint64
+}
+
+func (s *numberedSource) run(ctx context.Context) {
+	pixels, random, ticker := make([]byte, 3*arenaSeatCount), rand.NewChaCha8([32]byte{}), time.NewTicker(sourcePeriod)
+	defer ticker.Stop()
+	for number := uint16(1); ctx.Err() == nil; number++ {
+		_, _ = random.Read(pixels)
+		for offset := 0; offset < len(pixels); offset += 510 {
+			pixels[offset], pixels[offset+1], pixels[offset+2] = radio.Color(number).RGB()
+		}
+		datagrams := protocoltest.EncodeSACNFrame(protocol.SACN{Sequence: uint8(number), SyncAddress: 1}, pixels)
+		<-ticker.C
+		for _, datagram := range datagrams {
+			s.sentAt[number].Store(time.Now().UnixNano())
+			s.desk.send(sourcePort, datagram)
+			s.desk.send(sourcePort+1, datagram)
+		}
+		s.packetCount += uint64(len(datagrams))
+	}
+}
+
+// listFrameNumbers returns the number in each universe of picture, sorted.
+func listFrameNumbers(picture []byte) (numbers []radio.Color) {
+	for universe := range slices.Chunk(picture, 510) {
+		numbers = append(numbers, radio.NewColor(universe[0], universe[1], universe[2]))
+	}
+	slices.Sort(numbers)
+	return numbers
+}
+
+// BenchmarkLiveInput sends 365 universes at 44 Hz to the arena, and watches the simulated bands for 15 s,
+// during which one hub suffers a fault. Latency runs from the sending of a frame until most bands are seen
+// to show it, so it includes the few milliseconds by which the crowd and the polling lag. Use -benchtime 1x.
+func BenchmarkLiveInput(b *testing.B) {
+	for _, event := range []scenario.Event{
+		{Action: "none"},
+		{Action: scenario.ActionKill, Targets: scenario.Targets{"hub/0"}, Duration: 4 * time.Second},
+		{Action: scenario.ActionPause, Targets: scenario.Targets{"hub/0"}, Duration: 4 * time.Second},
+		{Action: scenario.ActionKill, Targets: scenario.Targets{"hub/1"}, Duration: 4 * time.Second},
+	} {
+		b.Run(fmt.Sprint(event.Action, event.Targets), func(b *testing.B) { measureLiveInput(b, event) })
+	}
+}
+
+func measureLiveInput(b *testing.B, event scenario.Event) {
+	source := &numberedSource{desk: newLoopbackDesk(b)}
+	cluster := simtest.StartCluster(b, fmt.Sprintf(`{name: live, inputs: [{protocol: sacn, listen: "%v:%d", sources: [127.0.0.1]}]}`, source.desk.host, sourcePort))
+	if _, err := cluster.API.FireCue(b.Context(), "", client.CueRequest{Effect: "live"}); err != nil {
+		b.Fatal(err)
+	}
+	ctx, stopSource := context.WithCancel(b.Context())
+	var worker sync.WaitGroup
+	worker.Go(func() { source.run(ctx) })
+	time.Sleep(2 * time.Second)
+	if event.Targets != nil {
+		time.AfterFunc(4*time.Second, func() {
+			if _, err := cluster.Inject(ctx, event); err != nil {
+				b.Error(err)
+			}
+		})
+	}
+	const duration = 15 * time.Second
+	latencies, gaps := watchBands(b, cluster, source, duration)
+	stopSource()
+	worker.Wait()
+	time.Sleep(time.Second) // The hubs' status is up to 250 ms old.
+	report, err := cluster.API.GetInputReport(b.Context())
+	if err != nil {
+		b.Fatal(err)
+	}
+	receivedCount := max(report.Hubs[0].Inputs[0].Packets["accepted"], report.Hubs[1].Inputs[0].Packets["accepted"])
+	b.ReportMetric(float64(source.packetCount-receivedCount), "lost-packets")
+	b.ReportMetric(float64(source.packetCount), "sent-packets")
+	b.ReportMetric(duration.Seconds()*radio.FrameRate-float64(len(latencies)), "frames-not-seen")
+	b.ReportMetric(slices.Max(gaps).Seconds()*1000, "longest-still-ms")
+	slices.Sort(latencies)
+	for _, percentile := range []int{0, 50, 99, 100} {
+		b.ReportMetric(latencies[(len(latencies)-1)*percentile/100].Seconds()*1000, fmt.Sprintf("p%d-ms", percentile))
+	}
+}
+
+// watchBands returns the latency of each new source frame that the bands show, and the time since the one before.
+func watchBands(b *testing.B, cluster *simtest.Cluster, source *numberedSource, duration time.Duration) (latencies, gaps []time.Duration) {
+	var shown radio.Color
+	var shownAt time.Time
+	for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(2 * time.Millisecond) {
+		picture, err := crowd.ReadPicture(b.Context(), cluster.World)
+		if err != nil {
+			b.Fatal(err)
+		}
+		numbers, now := listFrameNumbers(picture), time.Now()
+		if median := numbers[len(numbers)/2]; median > shown {
+			if shown != 0 {
+				latencies, gaps = append(latencies, now.Sub(time.Unix(0, source.sentAt[median].Load()))), append(gaps, now.Sub(shownAt))
+			}
+			shown, shownAt = median, now
+		}
+	}
+	return latencies, gaps
+}
