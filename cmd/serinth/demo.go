@@ -53,7 +53,7 @@ func (f *demoFlags) selectScenario(cmd *cobra.Command) (err error) {
 	coreCount := runtime.GOMAXPROCS(0)
 	s, isReduced := demo.NewScenario(coreCount)
 	if isReduced {
-		cmd.PrintErrf("This machine has %d cores, so the crowd is reduced to %d bands and %d gateways.\n", coreCount, s.Venue.BandCount, s.Venue.GatewayCount)
+		cmd.PrintErrf("The arena needs 4 cores and this machine has %d, so the crowd is reduced to %d bands and %d gateways.\n", coreCount, s.Venue.BandCount, s.Venue.GatewayCount)
 	}
 	f.options.Scenario = s
 	f.options.Venue, err = s.BuildVenue()
@@ -91,8 +91,7 @@ func (f *demoFlags) runDemo(cmd *cobra.Command) (err error) {
 		if f.scenarioPath != "" {
 			return check.FireCues(ctx, machine.World)
 		}
-		demo.PlayLoop(ctx, machine.API, f.options.Logger)
-		return nil
+		return demo.StartLoopingShow(ctx, machine.API)
 	})
 	fmt.Fprintf(cmd.OutOrStdout(), "Console: http://%s/#token=%s\n", listener.Addr(), machine.World.APIToken)
 	cmd.PrintErrf("From another terminal: serinth cluster status --dir %s\nPress Ctrl-C to stop.\n", f.options.Directory)

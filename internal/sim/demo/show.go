@@ -2,10 +2,9 @@ package demo
 
 import (
 	"context"
-	"log/slog"
+	_ "embed" // For the show.
+	"fmt"
 	"math"
-	"strconv"
-	"time"
 
 	"github.com/serinth-live/serinth/client"
 	"github.com/serinth-live/serinth/internal/sim/scenario"
@@ -16,7 +15,6 @@ const (
 	arenaCoreCount = 4
 	// bandsPerCore sizes the crowd on a smaller machine, and leaves time for the browser.
 	bandsPerCore = 6000
-	cueInterval  = 6 * time.Second
 )
 
 // NewScenario returns the arena, or on fewer than four cores a smaller bowl of the same density.
@@ -33,38 +31,17 @@ func NewScenario(coreCount int) (s *scenario.Scenario, isReduced bool) {
 	return s, true
 }
 
-var loopingCues = []client.CueRequest{
-	{Effect: "wave"},
-	{Effect: "rainbow", FadeSeconds: 1},
-	{Effect: "text", FadeSeconds: 0.5},
-	{Effect: "sparkle", FadeSeconds: 1},
-	{Effect: "wave", FadeSeconds: 1, Params: map[string]any{"direction": "outward", "colors": []string{"#ff2d78", "#ffb000"}}},
-	{Effect: "leaderboard", FadeSeconds: 1},
-}
+//go:embed show.yaml
+var loopingShow []byte
 
-// PlayLoop fires the built-in cues in turn until ctx ends or an operator fires a cue of their own.
-func PlayLoop(ctx context.Context, api *client.Client, logger *slog.Logger) {
-	var lastID uint64
-	for index := 0; ; index++ {
-		if page, err := api.GetCuePage(ctx, lastID, 1); err == nil && len(page.Cues) > 0 {
-			logger.Info("an operator fired a cue, so the looping show has stopped")
-			return
-		}
-		// One key for all attempts keeps a cue that timed out from being taken for an operator's.
-		for ctx.Err() == nil {
-			cue, err := api.FireCue(ctx, "demo-"+strconv.Itoa(index), loopingCues[index%len(loopingCues)])
-			if err == nil {
-				lastID = cue.ID
-				break
-			} else if client.IsRefusal(err) {
-				logger.Error("the hub refused a cue of the looping show", "error", err)
-				return
-			}
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(cueInterval):
-		}
+// StartLoopingShow loads the built-in show and fires its first cue. The hubs then play it in a loop.
+func StartLoopingShow(ctx context.Context, api *client.Client) error {
+	_, err := api.PutShowFile(ctx, loopingShow)
+	if err == nil {
+		_, err = api.Go(ctx, "", "")
 	}
+	if err != nil {
+		return fmt.Errorf("start the looping show: %w", err)
+	}
+	return nil
 }

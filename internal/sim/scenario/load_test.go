@@ -105,6 +105,7 @@ func TestErrorsNameFileLineAndCause(t *testing.T) {
 		"fractional count":  {"name: a\ncluster:\n  hub_count: 2.5", "s.yaml:3: cluster.hub_count: got 2.5, expected an integer"},
 		"NaN":               {"name: a\nbands:\n  hot_fraction: .nan", "s.yaml:3: bands.hot_fraction: got NaN"},
 		"loss above 1":      {"name: a\nradio:\n  range_m: 50\n  loss: 5", "s.yaml:4: radio.loss: got 5"},
+		"slow radio":        {"name: a\nradio: {downlink_kbps: 200}", "s.yaml:2: radio.downlink_kbps: downlink_kbps is 200, too low"},
 		"too many bands":    {"name: a\nvenue: {band_count: 3000000}", "s.yaml:2: venue.band_count: got 3000000"},
 		"files and layout":  {"name: a\nvenue: {seats_file: a, gateways_file: b, layout: bowl}", "s.yaml:2: venue.layout: cannot be combined"},
 		"missing file":      {"name: a\nvenue: {seats_file: a.csv, gateways_file: b.csv}", "a.csv: no such file"},

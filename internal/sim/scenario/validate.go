@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/serinth-live/serinth/internal/downlink/plan"
 	"github.com/serinth-live/serinth/internal/downlink/show"
 	"github.com/serinth-live/serinth/internal/venue"
 	"github.com/serinth-live/serinth/radio"
@@ -87,6 +88,9 @@ func (r *Radio) validate(f field) {
 	checkRange(f.getKey("loss"), r.Loss, 0, 1)
 	checkRange(f.getKey("range_m"), r.RangeM, 1, maxDistanceM)
 	checkCount(f.getKey("downlink_kbps"), r.DownlinkKbps, 2, 1_000_000)
+	if _, err := plan.NewGrid(r.DownlinkKbps); err != nil {
+		f.getKey("downlink_kbps").addError("%v", err)
+	}
 	checkCount(f.getKey("group_size"), r.GroupSize, 0, radio.MaxGroupSize)
 	checkRange(f.getKey("burst_length"), r.BurstLength, 1, 1000)
 	checkCount(f.getKey("max_gateways_per_report"), r.MaxGatewaysPerReport, 1, 64)
