@@ -62,8 +62,8 @@ func listFrameNumbers(picture []byte) (numbers []radio.Color) {
 }
 
 // BenchmarkLiveInput sends 365 universes at 44 Hz to the arena, and watches the simulated bands for 15 s,
-// during which one hub suffers a fault. Latency runs from the sending of a frame until most bands are seen
-// to show it, so it includes the few milliseconds by which the crowd and the polling lag. Use -benchtime 1x.
+// during which one hub suffers a fault. Latency runs from the sending of a source frame to the last play time
+// before most bands are seen to show it, so a slow observer can only add a frame. Use -benchtime 1x.
 func BenchmarkLiveInput(b *testing.B) {
 	for _, event := range []scenario.Event{
 		{Action: "none"},
@@ -114,6 +114,7 @@ func measureLiveInput(b *testing.B, event scenario.Event) {
 
 // watchBands returns the latency of each new source frame that the bands show, and the time since the one before.
 func watchBands(b *testing.B, cluster *simtest.Cluster, source *numberedSource, duration time.Duration) (latencies, gaps []time.Duration) {
+	origin := findVenueOrigin(b, cluster)
 	var shown radio.Color
 	var shownAt time.Time
 	for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(2 * time.Millisecond) {
@@ -121,7 +122,8 @@ func watchBands(b *testing.B, cluster *simtest.Cluster, source *numberedSource, 
 		if err != nil {
 			b.Fatal(err)
 		}
-		numbers, now := listFrameNumbers(picture), time.Now()
+		numbers := listFrameNumbers(picture)
+		now := origin.Add(time.Duration(radio.GetPlayTime(radio.GetFrameAt(radio.VenueTime(time.Since(origin))))))
 		if median := numbers[len(numbers)/2]; median > shown {
 			if shown != 0 {
 				latencies, gaps = append(latencies, now.Sub(time.Unix(0, source.sentAt[median].Load()))), append(gaps, now.Sub(shownAt))
@@ -130,4 +132,17 @@ func watchBands(b *testing.B, cluster *simtest.Cluster, source *numberedSource, 
 		}
 	}
 	return latencies, gaps
+}
+
+// findVenueOrigin returns the instant of venue time 0, too late by at most the fastest of several responses.
+func findVenueOrigin(b *testing.B, cluster *simtest.Cluster) time.Time {
+	var origins []time.Time
+	for range 20 {
+		clock, err := cluster.API.GetClock(b.Context())
+		if err != nil {
+			b.Fatal(err)
+		}
+		origins = append(origins, time.Now().Add(-time.Duration(clock.TimeNS)))
+	}
+	return slices.MinFunc(origins, time.Time.Compare)
 }

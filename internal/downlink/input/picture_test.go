@@ -2,12 +2,14 @@ package input
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"reflect"
 	"testing"
 	"time"
 
 	"github.com/serinth-live/serinth/internal/downlink/render"
 	"github.com/serinth-live/serinth/internal/downlink/show"
+	"github.com/serinth-live/serinth/internal/venue"
 	"github.com/serinth-live/serinth/radio"
 )
 
@@ -107,6 +109,19 @@ func TestStrobeIsLimitedToThreeFlashesASecond(t *testing.T) {
 	}
 	if flashCount == 0 || flashCount > 30 {
 		t.Errorf("a 15 Hz strobe gave %d flashes in 10 s, expected 1 to 30", flashCount)
+	}
+}
+
+func TestNoiseIsNotTakenForFlashes(t *testing.T) {
+	v, err := venue.Generate(venue.ArenaLayout)
+	if err != nil {
+		t.Fatal(err)
+	}
+	limiter, random, rgb := render.New(v).NewStreamLimiter(), rand.NewChaCha8([32]byte{}), make([]byte, bytesPerPixel*len(v.Seats))
+	for index := range uint32(5 * radio.FrameRate) {
+		if _, _ = random.Read(rgb); !limiter.Admit(firstFrame+index, rgb) {
+			t.Fatalf("frame %d of noise was held", index)
+		}
 	}
 }
 

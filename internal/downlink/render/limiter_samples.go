@@ -53,6 +53,10 @@ func (r *Renderer) getSample(entry *show.Entry, frame uint32) sample {
 	return cached.sample
 }
 
+// streamProbesPerZone is large because live input has no known mean. With probesPerZone, the sampling
+// error of per-seat noise reaches the threshold of a flash, and the limiter holds a third of its frames.
+const streamProbesPerZone = 2048
+
 // StreamLimiter applies the flash limiter's rule to live input. It is not safe for concurrent use.
 type StreamLimiter struct {
 	zones     zones
@@ -61,7 +65,9 @@ type StreamLimiter struct {
 }
 
 // NewStreamLimiter returns a limiter whose history is black.
-func (r *Renderer) NewStreamLimiter() *StreamLimiter { return &StreamLimiter{zones: r.zones} }
+func (r *Renderer) NewStreamLimiter() *StreamLimiter {
+	return &StreamLimiter{zones: newZones(r.geometry, streamProbesPerZone)}
+}
 
 // Admit reports whether rgb, in which pixel i is seat i, may be shown at frame. If not, the caller
 // shows the last admitted picture again. Frames must rise; a skipped one repeats the one before it.

@@ -41,7 +41,7 @@ func New(v *venue.Venue) *Renderer { return NewWithSources(v, Sources{}) }
 // NewWithSources returns a renderer for v.
 func NewWithSources(v *venue.Venue, sources Sources) *Renderer {
 	g := newGeometry(v)
-	return &Renderer{geometry: g, zones: newZones(g), sources: sources, looks: map[*show.Look][]layer{}}
+	return &Renderer{geometry: g, zones: newZones(g, probesPerZone), sources: sources, looks: map[*show.Look][]layer{}}
 }
 
 // Cache gives a hub's services one renderer for the current venue. The zero value is ready for use.

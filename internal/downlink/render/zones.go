@@ -23,9 +23,9 @@ type zones [][]int32
 // emits them; and saturated red.
 type sample [maxZoneCount][signalsPerZone]int32
 
-func newZones(g *geometry) zones {
+func newZones(g *geometry, maxZoneSize int) zones {
 	// One probe at a pseudo-random position in each stratum, so that rows of seats cause no aliasing.
-	probes := make([]int32, min(len(g.seats), maxZoneCount*probesPerZone))
+	probes := make([]int32, min(len(g.seats), maxZoneCount*maxZoneSize))
 	for i := range probes {
 		first, end := int64(i)*int64(len(g.seats))/int64(len(probes)), int64(i+1)*int64(len(g.seats))/int64(len(probes))
 		probes[i] = int32(first + int64(mixBits(uint64(i))%uint64(end-first)))
@@ -52,11 +52,12 @@ func newZones(g *geometry) zones {
 
 // measure returns the sample of the picture that shade draws.
 func (z zones) measure(shade shader) (s sample) {
-	rgb := make([]byte, probesPerZone*BytesPerSeat)
+	var rgb []byte
 	for zone, seats := range z {
+		rgb = slices.Grow(rgb[:0], len(seats)*BytesPerSeat)[:len(seats)*BytesPerSeat]
 		shade(seats, rgb)
 		var luminance, mean, red int32
-		for pixel := range slices.Chunk(rgb[:len(seats)*BytesPerSeat], BytesPerSeat) {
+		for pixel := range slices.Chunk(rgb, BytesPerSeat) {
 			r, g, b := int32(pixel[0]), int32(pixel[1]), int32(pixel[2])
 			luminance += (54*r*r + 183*g*g + 19*b*b) >> 8 // The weights of ITU-R BT.709.
 			mean += r + g + b
