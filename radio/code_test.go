@@ -89,7 +89,7 @@ func newRandomGroup(size int) [][]Color {
 }
 
 func BenchmarkAppendSymbol(b *testing.B) {
-	tiles, values := newRandomGroup(2), make([]Color, MaxTileSeats)
+	tiles, values := newRandomGroup(3), make([]Color, MaxTileSeats)
 	b.ReportAllocs()
 	for b.Loop() {
 		AppendSymbol(values[:0], 5, tiles)
