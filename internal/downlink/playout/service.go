@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -45,6 +46,7 @@ type Service struct {
 // loadedPlan is a plan that is ready to serve. It is immutable.
 type loadedPlan struct {
 	PlanState
+	tiles                    [][]int32
 	renderer                 *render.Renderer
 	encoder, previousEncoder *feed.Encoder
 }
@@ -147,14 +149,13 @@ func (s *Service) loadPlan(ctx context.Context, state PlanState, venue *control.
 	if err != nil {
 		return err
 	}
-	loaded := &loadedPlan{PlanState: state}
+	loaded := &loadedPlan{PlanState: state, tiles: venue.Tiling.Tiles, renderer: s.renderers.Get(venue.Venue)}
 	if loaded.encoder, err = feed.NewEncoder(p, state.Version, venue.Tiling, radio.Key(s.env.Config.Secrets.BroadcastKey)); err != nil {
 		return err
 	}
-	if previous != nil && previous.VenueVersion == state.VenueVersion {
-		loaded.renderer, loaded.previousEncoder = previous.renderer, previous.encoder
-	} else {
-		loaded.renderer = s.renderers.Get(venue.Venue)
+	// A venue that differs only in its gateways keeps its tiles, and changes plans at an agreed frame too.
+	if previous != nil && slices.EqualFunc(previous.tiles, loaded.tiles, slices.Equal) {
+		loaded.previousEncoder = previous.encoder
 	}
 	s.loaded.Set(loaded)
 	return nil
