@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -18,6 +19,9 @@ import (
 	"github.com/serinth-live/serinth/internal/venue"
 	"github.com/serinth-live/serinth/radio"
 )
+
+// gatewayGCPercent trades a few collections a second of a 4 MiB heap for 3 MiB of memory.
+const gatewayGCPercent = 35
 
 func init() { registerCommand(newGatewayCommand) }
 
@@ -36,6 +40,7 @@ func newGatewayCommand() *cobra.Command {
 		}
 		// A gateway's work comes in short bursts. A second thread would only be woken to find nothing to do.
 		runtime.GOMAXPROCS(1)
+		debug.SetGCPercent(gatewayGCPercent)
 		link, err := radiolink.NewRadio(getRadioOptions(env, w))
 		if err != nil {
 			return err
