@@ -8,10 +8,11 @@ import (
 
 const (
 	// deliveryTime is allowed for announcing an onset, and for rendering and delivering its frame.
-	deliveryTime = 10 * time.Millisecond
+	// That takes about 3 ms; the rest covers a stall. A cue has at least 37 ms until its hand-off.
+	deliveryTime = 20 * time.Millisecond
 	// lateDeliveryTime is added for a revision that has missed its start frame anyway. The cause is
 	// usually a fault or an overload, during which every step is slower.
-	lateDeliveryTime = 20 * time.Millisecond
+	lateDeliveryTime = 10 * time.Millisecond
 )
 
 // onset is the first frame that a hub sends, given its newest revision. It matters for a cue that

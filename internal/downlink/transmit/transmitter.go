@@ -26,7 +26,13 @@ type Status struct {
 	IsRadioTooSlow bool `json:"is_radio_too_slow"`
 }
 
-const transmittingTimeout = 500 * time.Millisecond
+const (
+	transmittingTimeout = 500 * time.Millisecond
+	// A timer that fires over maxTimerLateness late means that the process was stalled. The feeds then
+	// get drainTime to deliver what arrived meanwhile, which may be a new revision of the due frame.
+	maxTimerLateness = 3 * time.Millisecond
+	drainTime        = time.Millisecond
+)
 
 // Transmitter is the [feed.Sink] of a gateway and the only caller of its radio's Transmit.
 type Transmitter struct {
@@ -97,14 +103,18 @@ func (t *Transmitter) GetStatus() Status {
 func (t *Transmitter) Run(ctx context.Context) error {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	for {
+	for dueAt := time.Now(); ; {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-timer.C:
 		case <-t.wake:
 		}
+		if time.Since(dueAt) > maxTimerLateness {
+			time.Sleep(drainTime)
+		}
 		delay, hasFrame := t.collectTransmissions()
+		dueAt = time.Now().Add(delay)
 		timer.Reset(delay)
 		var err error
 		if len(t.transmissions) > 0 {

@@ -21,12 +21,16 @@ import (
 // testHardware is a clock that starts just after the hand-off of frame 99, and a radio that records what it is given.
 type testHardware struct {
 	radio.Radio
+	transmitter    *Transmitter
 	startedAt      time.Time
 	isSynchronized bool
 	err            error
+	// onTransmit, unless it is nil, is called after each hand-off.
+	onTransmit func()
 
 	mutex      sync.Mutex
 	tileCounts map[uint32]int
+	revisions  map[uint32]uint32
 	beacons    []radio.Beacon
 	overlaps   int
 	busyUntil  radio.LocalTime
@@ -43,6 +47,9 @@ func (h *testHardware) GetCapabilities() radio.Capabilities {
 }
 
 func (h *testHardware) Transmit(transmissions []radio.Transmission) error {
+	if h.onTransmit != nil {
+		defer h.onTransmit()
+	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for _, transmission := range transmissions {
@@ -53,6 +60,7 @@ func (h *testHardware) Transmit(transmissions []radio.Transmission) error {
 		var beacon radio.Beacon
 		if header, err := radio.PeekTileHeader(transmission.Packet); err == nil {
 			h.tileCounts[header.Frame]++
+			h.revisions[header.Frame] = header.Revision
 		} else if radio.ParseBeacon(transmission.Packet, radio.Key{1}, &beacon) == nil {
 			h.beacons = append(h.beacons, beacon)
 		}
@@ -63,12 +71,13 @@ func (h *testHardware) Transmit(transmissions []radio.Transmission) error {
 // runForTenFrames runs a transmitter through the hand-offs of frames 100 to 109. Frame 105 arrives 10 ms late.
 func runForTenFrames(t *testing.T, hardware *testHardware) (status Status) {
 	synctest.Test(t, func(t *testing.T) {
-		hardware.startedAt, hardware.tileCounts = time.Now(), map[uint32]int{}
+		hardware.startedAt, hardware.tileCounts, hardware.revisions = time.Now(), map[uint32]int{}, map[uint32]uint32{}
 		env := &platform.Environment{
 			Config: &config.Node{Name: "gateway/7", Secrets: config.Secrets{BroadcastKey: config.Key{1}}},
 			Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 		}
 		transmitter := New(env, hardware, hardware, func() radio.Beacon { return radio.Beacon{Event: 3} })
+		hardware.transmitter = transmitter
 		transmitter.SetSchedule(testSchedule)
 		for number := uint32(100); number < 115; number++ {
 			if number != 105 {
@@ -109,5 +118,19 @@ func TestUnsynchronizedTransmitterSendsOnlyBeacons(t *testing.T) {
 func TestRadioErrorsAreCounted(t *testing.T) {
 	if status := runForTenFrames(t, &testHardware{isSynchronized: true, err: errors.New("unplugged")}); status.IsTransmitting || status.RadioErrors < 10 {
 		t.Errorf("status is %+v", status)
+	}
+}
+
+func TestRevisionThatArrivedDuringStallIsSent(t *testing.T) {
+	hardware := &testHardware{isSynchronized: true}
+	hardware.onTransmit = func() {
+		if len(hardware.tileCounts) == 1 { // Frame 100 has been handed off.
+			const stall = 45 * time.Millisecond
+			time.AfterFunc(stall+drainTime/2, func() { hardware.transmitter.AddFrame(newFrame(101, 2)) })
+			time.Sleep(stall)
+		}
+	}
+	if runForTenFrames(t, hardware); hardware.revisions[101] != 2 {
+		t.Errorf("frames were sent in revisions %v", hardware.revisions)
 	}
 }
