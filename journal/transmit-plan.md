@@ -1,5 +1,8 @@
 # Computing the transmit plan
 
+The figures here are for repeats, with which the planner was developed. It now plans groups of tiles in the same way; see
+repeats-or-erasure-code.md, and the last section.
+
 ## The problem
 
 A gateway has 50 packet slots a frame and the arena has 554 tiles, so 40 gateways give 3.6 transmissions a tile. Three
@@ -58,3 +61,18 @@ tiles are limited to 90% of the airtime anyway, and each would have collided wit
 The first version gave a gateway that was down no tiles. That has two faults: a gateway that returns is useless until the next plan, and a
 leader that wrongly suspects gateways (it is cut off from them, the other hubs are not) takes real airtime away. Now such a gateway is planned as
 if it sent 5% of its packets. No tile relies on it, and it still gets a full schedule.
+
+## With the erasure code
+
+Only `getCost` changed: it now convolves, for each sampled seat, the number of packets received from each gateway under bursty loss. A step costs about twice as much, and
+fewer are needed, since a group draws on nearly every gateway in range. On the irregular arena 200, 600 and 2,000 steps a slot gave the same forecast within 30%, so the default is 400 (0.8 s).
+
+The irregular festival (1,000,000 seats, 640 gateways), on a busy machine:
+
+| Steps in all | Time | All seats | Worst section, any one gateway down |
+|---|---|---|---|
+| 750,000 | 2.2 to 3.7 s | 1.6e-7 | 2.2e-4 |
+| 1,500,000 (the limit) | 4.1 s | 9.4e-8 | 6.7e-5 |
+| 3,000,000 | 4.8 to 6.9 s | 7.3e-8 | 5.6e-5 |
+
+A hub of twelve renders 23.5% of the festival's tiles for its sixth of the gateways, in 6.1 ms of CPU a frame. At the arena it is 86% and 1.2 ms (`BenchmarkHubFrame`).
