@@ -196,3 +196,13 @@ func TestNewValidatesURLs(t *testing.T) {
 		}
 	}
 }
+
+func TestBulkRequestGoesOnlyToResponsiveHub(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, api := newFakeCluster(t, pausedHub, healthyHub, healthyHub)
+		start := time.Now()
+		if _, err := api.ExportBands(t.Context(), client.CurrentEvent, nil); err != nil || time.Since(start) > time.Second || cluster.getVisitedHubs() != "abb" {
+			t.Errorf("export took %v, with error %v and requests to %s", time.Since(start), err, cluster.getVisitedHubs())
+		}
+	})
+}

@@ -13,8 +13,8 @@ import (
 	"time"
 )
 
-// bulkHedgeDelay is for requests that take long on a healthy hub, where a copy would only add load.
-const bulkHedgeDelay = 5 * time.Second
+// bulkHedgeDelay is for requests that take seconds on a healthy hub, where a copy would only add load.
+const bulkHedgeDelay = 15 * time.Second
 
 // Request describes a call of the API, for [Client.Do].
 type Request struct {
@@ -26,7 +26,7 @@ type Request struct {
 	Body any
 	// IdempotencyKey is sent with every method but GET. If it is empty, a random one is used.
 	IdempotencyKey string
-	// IsBulk marks a request that takes seconds on a healthy hub. It is hedged later.
+	// IsBulk marks a request that takes seconds on a healthy hub. It goes to a hub that has just answered, and is hedged later.
 	IsBulk bool
 }
 
@@ -53,6 +53,11 @@ func (c *Client) performRequest(ctx context.Context, request Request, result any
 	hedgeDelay := c.options.HedgeDelay
 	if request.IsBulk {
 		hedgeDelay = bulkHedgeDelay
+		if len(c.options.URLs) > 1 {
+			if err := c.performRequest(ctx, Request{Path: "/healthz"}, nil); err != nil {
+				return err
+			}
+		}
 	}
 	body, err := c.sendHedged(ctx, hedgeDelay, func(ctx context.Context, hub int) ([]byte, error) {
 		response, err := c.sendToHub(ctx, hub, encoded)

@@ -68,7 +68,8 @@ func (s *Server) AddBindingOperations(tracker *seating.Tracker) {
 			return o.getBindingUnless(s.waitForBindings(ctx), input.BandID)
 		})
 	Register(s, Operation{
-		Route: "POST /v1/bindings", ID: "importBindings", Summary: "Bind the bands of a CSV file as one change", Class: ClassBulk, MaxBodySize: maxVenueBodySize,
+		Route: "POST /v1/bindings", ID: "importBindings", Summary: "Bind the bands of a CSV file as one change",
+		Class: ClassBulk, MaxBodySize: maxVenueBodySize, HasFileBody: true,
 	}, func(ctx context.Context, input *importBindingsInput) (*Response[client.BindingImportResult], error) {
 		options := venue.ImportOptions{Encoding: input.Body.Encoding}
 		rowCount, overriddenCount, err := s.seating.Import(ctx, input.IdempotencyKey, bytes.NewReader(input.Body.CSV), options, input.Body.IsExclusive)

@@ -59,6 +59,9 @@ type Operation struct {
 	Class       Class
 	// MaxBodySize replaces the limit of 1 MiB.
 	MaxBodySize int64
+	// HasFileBody skips the schema's validation, which decodes the body a second time and matches
+	// base64 with a regular expression. The handler validates; unknown fields are still refused.
+	HasFileBody bool
 	// IsReadOnly lets the read-only token use a method other than GET.
 	IsReadOnly bool
 	// IsPublic makes the token unnecessary.
@@ -94,14 +97,15 @@ func Register[I, O any](s *Server, operation Operation, handle func(context.Cont
 		operation.Class = ClassCommand
 	}
 	description := huma.Operation{
-		OperationID:     operation.ID,
-		Method:          method,
-		Path:            path,
-		Summary:         operation.Summary,
-		DefaultStatus:   operation.Status,
-		MaxBodyBytes:    operation.MaxBodySize + 1, // huma refuses a body that reaches its limit.
-		BodyReadTimeout: classLimits[operation.Class].timeout,
-		Middlewares:     huma.Middlewares{func(ctx huma.Context, next func(huma.Context)) { s.serveOperation(ctx, operation, next) }},
+		OperationID:      operation.ID,
+		Method:           method,
+		Path:             path,
+		Summary:          operation.Summary,
+		SkipValidateBody: operation.HasFileBody,
+		DefaultStatus:    operation.Status,
+		MaxBodyBytes:     operation.MaxBodySize + 1, // huma refuses a body that reaches its limit.
+		BodyReadTimeout:  classLimits[operation.Class].timeout,
+		Middlewares:      huma.Middlewares{func(ctx huma.Context, next func(huma.Context)) { s.serveOperation(ctx, operation, next) }},
 	}
 	if !operation.IsPublic {
 		description.Security = []map[string][]string{{securitySchemeName: {}}}

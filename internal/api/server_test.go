@@ -103,7 +103,9 @@ func TestBadRequestsChangeNothing(t *testing.T) {
 		expectedText   string
 	}{
 		{"POST /v1/cues", ``, 400, "body is required"},
-		{"POST /v1/cues", `{"effect": `, 400, "unexpected end"},
+		{"POST /v1/cues", `{"effect": `, 400, "unexpected EOF"},
+		{"POST /v1/cues", `{"effect": "noise"}{}`, 400, "text follows"},
+		{"PUT /v1/venue", `{"seats": "x"}`, 422, `unknown field "seats"`},
 		{"POST /v1/cues", `{"effect": "laser"}`, 422, `"laser"`},
 		{"POST /v1/cues", `{"effect": "solid", "params": {"color": "red"}}`, 422, "params.color"},
 		{"POST /v1/cues", `{"effect": "solid", "params": {"colour": "#f00"}}`, 422, "colour"},

@@ -23,7 +23,7 @@ const (
 
 func (s *Server) addVenueOperations() {
 	Register(s, Operation{
-		Route: "PUT /v1/venue", ID: "putVenue", Summary: "Replace the seats and gateways", Class: ClassBulk, MaxBodySize: maxVenueBodySize,
+		Route: "PUT /v1/venue", ID: "putVenue", Summary: "Replace the seats and gateways", Class: ClassBulk, MaxBodySize: maxVenueBodySize, HasFileBody: true,
 	}, s.putVenue)
 
 	Register(s, Operation{Route: "GET /v1/venue", ID: "getVenue", Summary: "Read the venue's summary"},

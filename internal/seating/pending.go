@@ -15,8 +15,8 @@ const (
 	// maxCheckCount bounds the bands whose reports one round reads.
 	maxCheckCount = 20_000
 	checkTimeout  = 2 * time.Second
-	// pendingCostFactor keeps the rounds to about a tenth of one core when a million bands are pending.
-	pendingCostFactor = 10
+	// pendingCostFactor keeps rebuilding the list to about a fifth of one core when a million bands are pending.
+	pendingCostFactor = 5
 )
 
 // VersionReader returns the low byte of the address version in each band's newest report.
@@ -54,31 +54,28 @@ func NewTracker(service *Service, readVersions VersionReader) *Tracker {
 
 // Run tracks until ctx ends, and then returns nil. It does nothing while no band is unconfirmed.
 func (t *Tracker) Run(ctx context.Context) error {
-	for hasChanged := false; ; {
-		start := time.Now()
+	var publishAt time.Time
+	for hasChanged := false; ctx.Err() == nil; {
 		index, changed := t.service.WatchIndex()
-		if index != t.scannedIndex {
-			t.addChangedBands()
-			hasChanged = true
-		}
-		if hasChanged {
-			t.publishPending()
-		}
-		delay := max(pendingInterval, pendingCostFactor*time.Since(start))
-		if len(t.unconfirmed) == 0 {
-			select {
-			case <-ctx.Done():
-			case <-changed:
-				delay -= time.Since(start)
+		if start := time.Now(); (hasChanged || index != t.scannedIndex) && !start.Before(publishAt) {
+			if index != t.scannedIndex {
+				t.addChangedBands()
 			}
+			t.publishPending()
+			hasChanged, publishAt = false, start.Add(pendingCostFactor*time.Since(start))
+		}
+		var due <-chan time.Time
+		if len(t.unconfirmed) > 0 || hasChanged || index != t.scannedIndex {
+			changed, due = nil, time.After(pendingInterval)
 		}
 		select {
 		case <-ctx.Done():
-			return nil
-		case <-time.After(delay):
+		case <-changed:
+		case <-due:
+			hasChanged = t.checkReports(ctx) || hasChanged
 		}
-		hasChanged = t.checkReports(ctx)
 	}
+	return nil
 }
 
 // addChangedBands queues the new versions, and drops those that they replace.
