@@ -54,9 +54,17 @@ func (h Hash) verify(data []byte) error {
 // blobFiles is one hub's blobs on disk.
 type blobFiles struct {
 	env   *platform.Environment
-	mutex sync.Mutex // Serialises changes to the directory. Guards lastUsedAt.
+	mutex sync.Mutex // Serialises changes to the directory. Guards the fields below.
 	// lastUsedAt holds, by file name, when a blob was last written or found referenced.
 	lastUsedAt map[string]time.Duration
+	isClosed   bool
+}
+
+// close waits for a write in progress and refuses later ones, which a Put that has returned may still start.
+func (f *blobFiles) close() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.isClosed = true
 }
 
 func (f *blobFiles) read(hash Hash) ([]byte, error) {
@@ -71,6 +79,9 @@ func (f *blobFiles) read(hash Hash) ([]byte, error) {
 func (f *blobFiles) write(hash Hash, data []byte) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	if f.isClosed {
+		return fs.ErrClosed
+	}
 	f.lastUsedAt[hash.getFileName()] = f.env.Clock.Now()
 	return writeBlobFile(f.env.FS, hash, data)
 }

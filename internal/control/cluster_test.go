@@ -33,7 +33,9 @@ func startHubs(t *testing.T) (*transporttest.Cluster, *controltest.Log, []testHu
 	for _, member := range cluster.Hubs {
 		env := cluster.NewEnvironment(member.Name)
 		endpoint, stop := transporttest.StartEndpoint(t, env)
-		hubs = append(hubs, testHub{newCounter(log.NewMachine(env, endpoint)), env.Config.DataDirectory, stop})
+		hub := testHub{newCounter(log.NewMachine(env, endpoint)), env.Config.DataDirectory, stop}
+		t.Cleanup(func() { _ = hub.machine.Run(t.Context()) }) // With an ended context, it only stops the writing of blobs.
+		hubs = append(hubs, hub)
 	}
 	return cluster, log, hubs
 }

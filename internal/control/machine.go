@@ -130,6 +130,7 @@ func (m *Machine) ReadBarrier(ctx context.Context) error {
 
 // Run loads venues and maintains the blob store until ctx ends or an entry cannot be applied.
 func (m *Machine) Run(ctx context.Context) error {
+	defer m.Blobs.files.close()
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
