@@ -44,6 +44,11 @@ func (c *Client) PutMedia(ctx context.Context, name string, file []byte) (Media,
 	return doJSON[Media](ctx, c, Request{Method: http.MethodPut, Path: "/v1/media/" + url.PathEscape(name), Body: file, IsBulk: true})
 }
 
+// GetMedia downloads an item in its converted form, which [Client.PutMedia] accepts unchanged.
+func (c *Client) GetMedia(ctx context.Context, name string) ([]byte, error) {
+	return doJSON[[]byte](ctx, c, Request{Path: "/v1/media/" + url.PathEscape(name), IsBulk: true})
+}
+
 // DeleteMedia removes an item that the show does not use.
 func (c *Client) DeleteMedia(ctx context.Context, name string) (Media, error) {
 	return doJSON[Media](ctx, c, Request{Method: http.MethodDelete, Path: "/v1/media/" + url.PathEscape(name)})

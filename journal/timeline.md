@@ -30,4 +30,25 @@ and effects use only those. `TestOutputIsPinned` holds a hash of all eight effec
 |---|---|---|---|---|---|---|---|---|
 | 3.1 | 4.6 | 4.4 | 13.4 | 2.9 | 5.4 | 1.9 | 10.6 | 124 |
 
-`noise` at the arena is 0.5% of a core, so rendering is not the hub's bottleneck.
+`noise` at the arena is 0.5% of a core, so rendering is not the hub's bottleneck. Lighting sections one by one was: every layer was shaded for every seat and then
+masked. Listing a tile's few sections first and skipping the layers that miss them took that case from 124 to 34 ns a seat (one run each, the second with the flash limiter).
+
+## What changed later
+
+- **The cap on visible cues** was 32, removing the oldest. Lighting a 33rd section would have darkened the first. Section cues are now cheap, so the cap is 256,
+  and the 32 applies only to whole-venue layers, which accumulate when fades overlap.
+- **Snapshots repeated each look in every entry**: 1,024 entries of 32 cues of 64 KiB is 2 GiB in the worst case. Looks are now stored once, by cue.
+
+## The desk
+
+GO, BACK and the rest are pure functions of the state and the leader's stamp, so a preview runs the same code without a cluster.
+
+- **Follows.** They could be entries scheduled in advance, which would continue without a quorum. But start frames never fall, so a blackout could not be placed
+  before a scheduled entry. The leader instead submits each follow 150 ms ahead, naming its frame; a second leader's copy is refused, and a late one keeps its time base.
+  The cost is that a show does not advance without a quorum.
+- **Double presses.** `expected_next` alone fails: the first press is acknowledged in about 10 ms, the console updates, and a bounce 100 ms later names the new cue.
+  A time window alone fails for a second operator who is a second behind. Both are used.
+- **Found by tests:** deleting the current and the next cue in one edit rewound the show to its first cue, and the YAML library truncated `repeat: 1.5` to 1 without an error.
+  An unquoted `color: #ff0000` is a comment and would have given the default white, so any null in a show file is an error.
+- **Validation was quadratic.** Building each cue's complete look took 1.5 s for 2,000 section cues; one pass takes 0.09 s.
+

@@ -31,3 +31,14 @@ Each variant changed a five-seat file in one way. The first version gave the exp
 ## Cost at 1,000,000 seats
 
 `go test ./internal/venue -bench Festival`, AMD EPYC shared with other work, mean of two runs: parse 2.1 s, decode 0.25 s, tile 0.9 s, coverage 1.2 s.
+
+Through `serinth venue import` and three hubs it took 6.6 to 7.6 s, the worst figure of any show feature against a target of 10 s. The profile showed cache misses in the
+map of seat labels, and the copying of a growing slice. Parse time in seconds, three alternating runs at a load average of 35:
+
+| Version | Runs | Allocated |
+|---|---|---|
+| First | 2.80, 3.14, 3.16 | 1,257 MB |
+| Fields preallocated | 3.06, 3.11, 2.71 | 674 MB |
+| And one label map for each section | 2.11, 2.16, 1.97 | 708 MB |
+
+I expected more from the preallocation; it halves the garbage and gains no measurable time. The coverage report now also runs during the upload instead of after it.

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -117,10 +118,13 @@ func newVenueImportCommand() *cobra.Command {
 		if err != nil {
 			return nil, nil, err
 		}
+		// At a million seats the report takes a second, which the upload hides.
+		getReport := sync.OnceValue(func() venue.Report { return venue.NewReport(v, files.radio) })
+		go getReport()
 		result, err := api.PutVenue(cmd.Context(), client.VenueRequest{Encoded: v.Encode(), Radio: client.RadioModel(files.radio)})
 		return result, func(w io.Writer) {
 			fmt.Fprintf(w, "Version\t%d\n", result.Version)
-			printVenueReport(w, venue.NewReport(v, files.radio))
+			printVenueReport(w, getReport())
 		}, err
 	})
 }

@@ -3,6 +3,9 @@ package api
 import (
 	"bytes"
 	"context"
+	"fmt"
+
+	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/serinth-live/serinth/internal/downlink/mediastore"
 	"github.com/serinth-live/serinth/internal/downlink/show"
@@ -30,6 +33,25 @@ func (s *Server) AddMediaOperations(playback *show.Playback, store *mediastore.S
 		// huma reuses RawBody after the request, and a clip retains its bytes.
 		item, err := store.AddFile(ctx, input.IdempotencyKey, input.Name, bytes.Clone(input.RawBody))
 		return NewResponse(item), err
+	})
+
+	Register(s, Operation{
+		Route: "GET /v1/media/{name}", ID: "getMedia", Summary: "Download the converted clip, which any cluster accepts as an upload",
+		Class: ClassBulk, ContentType: binaryType,
+	}, func(ctx context.Context, input *struct {
+		Name string `path:"name"`
+	}) (*RawResponse, error) {
+		item, exists := playback.Get().Media[input.Name]
+		if !exists {
+			if err := s.machine.ReadBarrier(ctx); err != nil {
+				return nil, err
+			}
+			if item, exists = playback.Get().Media[input.Name]; !exists {
+				return nil, huma.Error404NotFound(fmt.Sprintf("the library has no media %.120q", input.Name))
+			}
+		}
+		data, err := s.machine.Blobs.Get(ctx, item.Hash)
+		return &RawResponse{binaryType, data}, err
 	})
 
 	Register(s, Operation{Route: "DELETE /v1/media/{name}", ID: "deleteMedia", Summary: "Delete media that the show does not use"},

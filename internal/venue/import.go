@@ -61,7 +61,8 @@ func ParseSeats(fileName string, reader io.Reader, options ImportOptions) (*Venu
 	numbers := newNumberReader(t, options)
 	v := &Venue{Seats: make([]Seat, len(t.lines))}
 	sectionIndexes := map[string]int32{}
-	labelLines := make(map[Seat]int, len(t.lines)) // Keys have only the labels set.
+	// One map for each section stays in the processor's cache, which a map of all seats would not.
+	var labelLines []map[[2]string]int
 	bandLines := make(map[uint32]int, len(t.lines))
 	err = t.forEachRow(func(index, line int, fields []string) (err error) {
 		name := fields[sectionField]
@@ -70,7 +71,7 @@ func ParseSeats(fileName string, reader io.Reader, options ImportOptions) (*Venu
 				return fmt.Errorf("more than %d sections", MaxSectionCount)
 			}
 			sectionIndexes[name] = int32(len(v.Sections))
-			v.Sections = append(v.Sections, name)
+			v.Sections, labelLines = append(v.Sections, name), append(labelLines, map[[2]string]int{})
 		}
 		seat := Seat{Section: sectionIndexes[name], Row: fields[rowField], Seat: fields[seatField]}
 		if name == "" {
@@ -79,10 +80,11 @@ func ParseSeats(fileName string, reader io.Reader, options ImportOptions) (*Venu
 			return newSummaryRowError(name)
 		}
 		// The positions of a standing area have no seat label.
-		if firstLine, isDuplicate := labelLines[seat]; isDuplicate && seat.Seat != "" {
+		label := [2]string{seat.Row, seat.Seat}
+		if firstLine, isDuplicate := labelLines[seat.Section][label]; isDuplicate && seat.Seat != "" {
 			return fmt.Errorf("duplicate seat: section %q, row %q, seat %q is also on line %d", name, seat.Row, seat.Seat, firstLine)
 		}
-		labelLines[seat] = line
+		labelLines[seat.Section][label] = line
 		if seat.X, seat.Y, seat.Z, err = numbers.parsePosition(fields); err != nil {
 			return err
 		}

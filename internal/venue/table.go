@@ -50,6 +50,9 @@ func readColumns(fileName string, reader io.Reader, options ImportOptions, maxRo
 	if t.header, text, err = findHeader(text, t.columns); err != nil {
 		return nil, t.wrapError(t.line, err)
 	}
+	// Growing these by appending would copy most of a gigabyte for a million seats.
+	rowCapacity := min(maxRowCount, strings.Count(text, "\n"), strings.Count(text, string(t.separator))) + 1
+	t.lines, t.fields = make([]int, 0, rowCapacity), make([]string, 0, rowCapacity*len(columns))
 	records := newRecordReader(text, t.separator)
 	for {
 		record, err := records.Read()

@@ -69,7 +69,10 @@ func (r *Renderer) GetSeatCount() int { return len(r.geometry.seats) }
 // Prepare resolves everything about one frame that does not depend on the seat, the flash limiter
 // included. After an error this hub cannot render the frame yet, and must send nothing for it.
 func (r *Renderer) Prepare(timeline *show.Timeline, frame uint32) (*Scene, error) {
-	heldFrame := r.FindShownFrame(timeline, frame)
+	heldFrame := frame
+	if timeline.GetEntry(frame).GetOutputLevel(frame) > 0 { // A blackout does not wait for the limiter's history.
+		heldFrame = r.FindShownFrame(timeline, frame)
+	}
 	// While a picture is held its level may only fall, so a blackout is immediate and cannot flash.
 	level := show.FullLevel
 	for age := range frame - heldFrame + 1 {

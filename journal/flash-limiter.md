@@ -1,0 +1,44 @@
+# A flash limiter without state
+
+## Problem
+
+The output may have at most three large-area flashes a second. Two hubs feed each gateway and different hubs feed neighbouring stands, so all hubs must limit
+identically, including one that started a moment ago. Blackout may never wait, and `noise` must stay exactly as defined.
+
+The usual limiter is a stateful filter: show a frame unless it would be one flash too many, given what was shown. Under a sustained strobe its state depends on
+the frame at which it started, for ever, so two hubs would flash out of phase, and the room would get twice the rate.
+
+## Options
+
+Only the last was built. The others failed on paper, on the sequences given (U and D are transitions up and down).
+
+| Option | Failure |
+|---|---|
+| Delay cues that come too fast, and cap each effect's speed | Covers neither media nor combinations, such as a 2 Hz pulse under a 2 Hz master. Adds latency to cues that do not flash |
+| The stateful filter, restarted at fixed frames | At the restart it has forgotten up to six transitions |
+| Dim to under 10% while the input flashes | Sound, but a strobe cue blacks the crowd out |
+| Freeze until the end of the current second | A burst at the end of one second, then the release, then a blackout: U D U D U D, U D is four flashes |
+| Allow six transitions, as WCAG does | The release is a seventh, and a blackout an eighth. Content exactly at the limit makes each hold cause the next, which is unbounded state again |
+| **Allow five; hold from a violation until a second after the last one** | Every release follows a second without transitions. Pulses between about 135 and 180 beats a minute are held although they are legal |
+
+Whether a frame is a violation depends only on the unlimited picture in the 60 frames before it, so the held frame is a function of at most 240 frames of the timeline.
+A hold with no end would need unbounded history to find its picture, so it takes a new one at the first violation of every other second. During a hold the level may only
+fall, which makes blackout immediate and unable to flash.
+
+## What counts as a flash
+
+- The venue's mean misses a travelling wave, which flashes every seat at a constant mean. Single seats make `noise` a violation. So the rule runs on the means of 16 zones
+  of 128 sampled seats each, and needs a quarter of them.
+- In a venue of a few dozen seats the mean of `noise` would still cross the threshold, so the limiter sees `noise` as its mean grey.
+- **A wrong guess:** I expected zone means to pass scrolling text. The default `text` cue froze after one second in the bowl, where a letter is about as wide as a zone.
+  Up to one font pixel a frame, the limiter now sees text at rest; faster text is limited like anything else.
+- Live input is limited before its relay by the same function. The timeline's limiter sees it as grey, since hubs may hold different live frames. Live input at the limit
+  combined with rapid cues can therefore exceed three flashes; that is the known gap.
+
+## Evidence
+
+A property test draws up to 40 cues, blackouts, master moves and strobes from 1 to 31 frames apart, and counts flashes in the output with a separate floating-point
+implementation of the WCAG definition. It also checks that every blackout frame is black, and that a new renderer agrees at a random frame. 8,000 cases passed.
+
+`go test ./internal/downlink/render -bench Prepare`, one run on a loaded AMD EPYC: 33 µs a frame for `noise`, 103 µs for `wave` and 196 µs while holding, at any venue size.
+A hub with no cached samples must render 90 past frames. For video that took 170 ms at the arena and 340 ms at a million seats, once after a restart; blackout skips it.
