@@ -69,6 +69,9 @@ func (p *population) routePackets(packets []*radiolink.Packet) {
 				}
 			}
 		} else {
+			if d.kind == radio.KindAssignments && p.hasSpares {
+				p.issueSpares(d.assignments, packet.UsableAt)
+			}
 			for _, cellIndex := range p.medium.GetCellsInRange(packet.Gateway) {
 				p.cells[cellIndex].receptions = append(p.cells[cellIndex].receptions, reception{d, medium.AllBands})
 			}

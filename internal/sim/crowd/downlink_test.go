@@ -151,6 +151,33 @@ func TestAssignmentMovesBandToAnotherTile(t *testing.T) {
 	}
 }
 
+func TestSpareBandReplacesBandOfItsSeat(t *testing.T) {
+	s := newSmallScenario()
+	s.Bands.ReportInterval = time.Second
+	h := newHarness(t, s)
+	h.startShow(t, time.Minute)
+	const index = 200
+	p := h.population
+	oldID, address := p.devices[index].firmware.GetID(), h.tiling.GetAddress(p.seats[index])
+	address.Version, p.hasSpares = 1, true
+	assignments := []radio.Assignment{{BandID: FirstSpareBandID, Address: address}, {BandID: LastSpareBandID + 1, Address: address}}
+	h.transmit(0, int64(radio.GetPlayTime(h.nextFrame).Add(-36*time.Millisecond)), radio.AppendAssignments(nil, p.broadcastKey, assignments))
+	h.run(2 * time.Second)
+	h.clearRecords()
+	h.run(2 * time.Second)
+	hasReported := func(id uint32) bool {
+		return slices.ContainsFunc(h.reports, func(heard check.HeardReport) bool { return heard.Report.BandID == id })
+	}
+	if !hasReported(FirstSpareBandID) || hasReported(oldID) || hasReported(LastSpareBandID+1) {
+		t.Error("expected reports from the spare, and none from the old band or from an ID that is not a spare's")
+	}
+	if !slices.ContainsFunc(h.plays, func(play check.Play) bool {
+		return play.Band == index && play.Color == getTestColor(p.seats[index], play.Frame)
+	}) {
+		t.Error("the spare does not play the colours of its seat")
+	}
+}
+
 func TestPacketWithWrongKeyIsCountedAndIgnored(t *testing.T) {
 	h := newHarness(t, newSmallScenario())
 	h.startShow(t, time.Minute)

@@ -24,6 +24,8 @@ type populationOptions struct {
 	venue              *venue.Venue
 	tiling             *venue.Tiling
 	firstTile, endTile int
+	// hasSpares enables spare bands. A checked run has none, since its checker knows one band for each seat.
+	hasSpares bool
 	// now is the reference time at which the bands are switched on.
 	now int64
 }
@@ -31,11 +33,14 @@ type populationOptions struct {
 // population is the bands of one region and their radio medium. It has no I/O and reads no clock.
 // A band is identified by its index, and each cell is a contiguous range of indexes.
 type population struct {
-	scenario     *scenario.Scenario
-	venue        *venue.Venue
-	broadcastKey radio.Key
-	medium       *medium.Medium
-	random       *rand.Rand
+	scenario      *scenario.Scenario
+	venue         *venue.Venue
+	tiling        *venue.Tiling
+	hasSpares     bool
+	bandMasterKey radio.Key
+	broadcastKey  radio.Key
+	medium        *medium.Medium
+	random        *rand.Rand
 
 	// These have one element for each band.
 	devices   []device
@@ -85,14 +90,17 @@ type counters struct {
 
 func newPopulation(options populationOptions) (*population, error) {
 	p := &population{
-		scenario:     options.scenario,
-		venue:        options.venue,
-		broadcastKey: radio.Key(options.secrets.BroadcastKey),
-		random:       rand.New(rand.NewPCG(options.scenario.Seed, ^uint64(options.firstTile))),
-		indexByID:    map[uint32]int32{},
-		now:          options.now,
-		showStart:    math.MaxInt64,
-		showEnd:      math.MaxInt64,
+		scenario:      options.scenario,
+		venue:         options.venue,
+		tiling:        options.tiling,
+		hasSpares:     options.hasSpares,
+		bandMasterKey: radio.Key(options.secrets.BandMasterKey),
+		broadcastKey:  radio.Key(options.secrets.BroadcastKey),
+		random:        rand.New(rand.NewPCG(options.scenario.Seed, ^uint64(options.firstTile))),
+		indexByID:     map[uint32]int32{},
+		now:           options.now,
+		showStart:     math.MaxInt64,
+		showEnd:       math.MaxInt64,
 	}
 	var cellSeats [][]int32
 	for _, tile := range options.tiling.Tiles[options.firstTile:options.endTile] {
@@ -109,12 +117,12 @@ func newPopulation(options populationOptions) (*population, error) {
 	}, p.venue, cellSeats); err != nil {
 		return nil, err
 	}
-	p.provisionBands(options)
+	p.provisionBands()
 	p.indexListeners()
 	return p, nil
 }
 
-func (p *population) provisionBands(options populationOptions) {
+func (p *population) provisionBands() {
 	p.devices, p.reporters = make([]device, len(p.seats)), make([]reporter, len(p.seats))
 	wearers := newWearerDistribution(p.scenario.Bands)
 	for cellIndex, c := range p.cells {
@@ -122,15 +130,8 @@ func (p *population) provisionBands(options populationOptions) {
 			seat := p.seats[index]
 			// Seeding by seat makes a band the same however the venue is divided into crowds.
 			random := rand.New(rand.NewPCG(p.scenario.Seed, uint64(seat)))
-			id := p.venue.Seats[seat].BandID
-			key := radio.DeriveBandKey(radio.Key(options.secrets.BandMasterKey), id)
-			p.indexByID[id] = int32(index)
-			p.devices[index] = device{
-				oscillator: newOscillator(random, p.scenario.Bands.ClockDriftPPM),
-				firmware: band.New(
-					band.Config{ID: id, Key: key, ReportInterval: p.scenario.Bands.ReportInterval, DriftPPM: getDriftBound(p.scenario)},
-					band.Stored{Address: options.tiling.GetAddress(seat)}),
-			}
+			p.devices[index].oscillator = newOscillator(random, p.scenario.Bands.ClockDriftPPM)
+			p.installFirmware(index, p.venue.Seats[seat].BandID, band.Stored{Address: p.tiling.GetAddress(seat)})
 			p.reporters[index] = reporter{
 				wearer:      wearers.draw(random, p.now),
 				rateFactor:  1,
@@ -140,6 +141,14 @@ func (p *population) provisionBands(options populationOptions) {
 			p.scheduleReport(index, p.devices[index].oscillator.read(p.now))
 		}
 	}
+}
+
+// installFirmware makes the device at index the band with the given ID.
+func (p *population) installFirmware(index int, id uint32, stored band.Stored) {
+	p.indexByID[id] = int32(index)
+	p.devices[index].firmware = band.New(band.Config{
+		ID: id, Key: radio.DeriveBandKey(p.bandMasterKey, id), ReportInterval: p.scenario.Bands.ReportInterval, DriftPPM: getDriftBound(p.scenario),
+	}, stored)
 }
 
 // getDriftBound returns the drift that the firmware is built for: the tolerances of the band's oscillator

@@ -86,7 +86,7 @@ func newProcess(options Options) (*process, error) {
 	p := &process{Options: options, placement: w.Crowds[name.Index()]}
 	bands, err := newPopulation(populationOptions{
 		scenario: w.Scenario, secrets: options.Node.Secrets, venue: v, tiling: tiling,
-		firstTile: p.placement.FirstTile, endTile: p.placement.EndTile, now: w.Now(),
+		firstTile: p.placement.FirstTile, endTile: p.placement.EndTile, hasSpares: w.IsDemo, now: w.Now(),
 	})
 	if err != nil {
 		return nil, err
