@@ -17,6 +17,10 @@ Holdover costs only 0.2 ms a second, so detection can be slow and calm: the best
 In the model, a kill, instant restart, pause, partition, one-way partition, 800 ms link or 15 ms asymmetric link at the master gives exactly one handover,
 no skipped frame and a play error under 2.5 ms, with one-way link delays of 0.05 and 1.2 ms (`TestLosingTheMasterCostsNoFrame`).
 
+The first run on real processes showed a bug that the model had hidden: every lost master was replaced twice, 40 ms apart, and a power cut started three epochs.
+The loser of the race applied the winner's claim between two rounds, still held its votes, and claimed the new term. The model had always decided straight after a round,
+which resets the votes. With the two timers independent, as in the service, 12 of 42 model cases failed. Votes now count only for the term that they were cast in.
+
 ## A master without a quorum is in holdover too
 
 The plan let a surviving master run on to the end of the frame lease. But it cannot tell "the others are dead" from "the others replaced me".
