@@ -39,7 +39,7 @@ events: [{at: 500ms, action: slow_link, target: [gateway/0, gateway/1, gateway/2
 
 var mutations = []mutation{
 	{"no deduplication", check.ExactlyOnce, plainShow, []sourceEdit{
-		{"internal/uplink/dedup/filter.go", "if !isFound || ", "if true || !isFound || "},
+		{"internal/uplink/dedup/filter.go", "if !isFound || verdict ==", "if true || !isFound || verdict =="},
 		{"internal/uplink/dedup/window.go", "return isNew", "return true || isNew"},
 	}},
 	{"acknowledgement before commit", check.ExactlyOnce, powerCutShow, []sourceEdit{
@@ -62,7 +62,7 @@ var mutations = []mutation{
 		{"internal/api/totals.go", "Shakes: sums.Shakes,", "Shakes: sums.Shakes - sums.Shakes/2*(sums.Reports%2),"},
 	}},
 	{"slow commits", check.TotalsLag, plainShow, []sourceEdit{
-		{"internal/uplink/ingest/committer.go", "c.replicas.Host.Propose(proposals...)", "time.AfterFunc(2500*time.Millisecond, func() { c.replicas.Host.Propose(proposals...) })"},
+		{"internal/uplink/ingest/committer.go", "c.replicas.Propose(proposals...)", "time.AfterFunc(2500*time.Millisecond, func() { c.replicas.Propose(proposals...) })"},
 	}},
 	{"uncounted refusals", check.DropAccounting, plainShow, []sourceEdit{
 		{"internal/uplink/dedup/filter.go", "case GetShard(", "case bandID%50 == 0 || GetShard("},

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -35,9 +36,16 @@ func newAggregatorCommand() *cobra.Command {
 		if os.Getenv("GOMAXPROCS") == "" {
 			runtime.GOMAXPROCS(1)
 		}
-		return aggregator.Run(ctx, env)
+		// The heap is mostly large arrays without pointers, so collecting twice as often costs little.
+		if os.Getenv("GOGC") == "" {
+			debug.SetGCPercent(50)
+		}
+		return runAggregator(ctx, env)
 	})
 }
+
+// runAggregator is replaced in a build with the tag leaderless.
+var runAggregator = aggregator.Run
 
 // setTimerSlack restarts the program in the same process, because a thread can only inherit its slack, and the
 // runtime has started its own already. It must run in init: only the main thread keeps the parent-death signal.

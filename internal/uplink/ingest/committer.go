@@ -33,7 +33,7 @@ type shardFilter struct {
 // committer takes batches through the filters and the logs of the shards that the node leads.
 type committer struct {
 	node     *config.Node
-	replicas *replica.Set
+	replicas replica.Shards
 	metrics  *metrics
 	shards   []shardFilter
 
@@ -44,7 +44,7 @@ type committer struct {
 	gatherTimer           *time.Timer
 }
 
-func newCommitter(node *config.Node, replicas *replica.Set, metrics *metrics) *committer {
+func newCommitter(node *config.Node, replicas replica.Shards, metrics *metrics) *committer {
 	c := &committer{node: node, replicas: replicas, metrics: metrics, shards: make([]shardFilter, replicas.GetShardCount())}
 	c.gatherTimer = time.AfterFunc(maxGatherDelay, c.proposeEntries)
 	return c
@@ -52,7 +52,7 @@ func newCommitter(node *config.Node, replicas *replica.Set, metrics *metrics) *c
 
 // admit takes over admitted and answers it, now or later. It borrows the batch's copies.
 func (c *committer) admit(batch Batch, admitted *request) {
-	if target := c.replicas.GetReplica(batch.Shard); target == nil || !target.GetStatus().IsLeader {
+	if !c.replicas.GetStatus(batch.Shard).IsLeader {
 		answerWhole(admitted, batch, dedup.VerdictNotLeader)
 		return
 	}
@@ -119,7 +119,7 @@ func (c *committer) proposeEntries() {
 		shard.mutex.Unlock()
 	}
 	if len(proposals) > 0 {
-		c.replicas.Host.Propose(proposals...)
+		c.replicas.Propose(proposals...)
 	}
 }
 

@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"context"
-	"fmt"
 	"math/bits"
 	"slices"
 	"sync"
@@ -32,7 +31,7 @@ const (
 // Server accepts the gateways' batches on one aggregator.
 type Server struct {
 	env       *platform.Environment
-	replicas  *replica.Set
+	replicas  replica.Shards
 	committer *committer
 	metrics   metrics
 
@@ -68,7 +67,7 @@ func newMetrics(registry prometheus.Registerer) metrics {
 }
 
 // NewServer registers the ingest services on endpoint. They need Run.
-func NewServer(env *platform.Environment, endpoint *transport.Endpoint, replicas *replica.Set) *Server {
+func NewServer(env *platform.Environment, endpoint *transport.Endpoint, replicas replica.Shards) *Server {
 	s := &Server{env: env, replicas: replicas, metrics: newMetrics(env.Metrics), sessions: map[config.Name]*session{}}
 	s.committer = newCommitter(env.Config, replicas, &s.metrics)
 	gateways := []config.Role{config.RoleGateway}
@@ -109,9 +108,9 @@ func (s *Server) GetGatewayCount() int {
 func (s *Server) updateRoutes() {
 	// Credit is a power of two, so that few connections cause an announcement to all.
 	routes := Routes{Credit: min(max(creditBudget>>bits.Len(uint(len(s.sessions))), MaxBatchSize), maxCredit)}
-	for _, replica := range s.replicas.GetReplicas() {
-		if status := replica.GetStatus(); status.IsLeader {
-			routes.LedShards = append(routes.LedShards, LedShard{replica.GetShard(), status.Term})
+	for shard := range s.replicas.GetShardCount() {
+		if status := s.replicas.GetStatus(shard); status.IsLeader {
+			routes.LedShards = append(routes.LedShards, LedShard{shard, status.Term})
 		}
 	}
 	s.committer.roundSize.Store(int64(len(s.sessions) * len(routes.LedShards)))
@@ -144,11 +143,7 @@ func (s *Server) removeSession(gateway config.Name, removed *session) {
 }
 
 func (s *Server) storeLossCounters(ctx context.Context, gateway config.Name, counters dedup.LossCounters) (struct{}, error) {
-	shard := GetCounterShard(gateway.Index(), s.replicas.GetShardCount())
-	target := s.replicas.GetReplica(shard)
-	if target == nil {
-		return struct{}{}, fmt.Errorf("shard %d is not here", shard)
-	}
 	counters.Node = string(gateway)
-	return struct{}{}, target.Submit(ctx, dedup.Command{LossCounters: &counters})
+	shard := GetCounterShard(gateway.Index(), s.replicas.GetShardCount())
+	return struct{}{}, replica.Submit(ctx, s.replicas, shard, dedup.Command{LossCounters: &counters})
 }

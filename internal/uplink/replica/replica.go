@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"sync"
@@ -66,27 +65,3 @@ func (r *Replica) Restore(data []byte) error {
 
 // ObserveStatus implements [consensus.StatusObserver].
 func (r *Replica) ObserveStatus(consensus.Status) { r.set.statusChanges.Set(struct{}{}) }
-
-// ReadLocal calls read with the state, which it borrows and must not change.
-// The result is linearizable only after [Set.ReadBarrier].
-func (r *Replica) ReadLocal(read func(*dedup.State)) error {
-	r.mutex.RLock()
-	defer r.mutex.RUnlock()
-	if r.failure == nil {
-		read(r.state)
-	}
-	return r.failure
-}
-
-// Submit returns once command is applied, with its rejection if it has one. Only the shard's leader accepts it.
-func (r *Replica) Submit(ctx context.Context, command dedup.Command) error {
-	entry, err := dedup.EncodeCommand(r.set.GetCurrentEvent(), command)
-	if err != nil {
-		return err
-	}
-	result, err := r.Propose(ctx, entry)
-	if rejection, isRejected := result.(error); isRejected {
-		return rejection
-	}
-	return err
-}

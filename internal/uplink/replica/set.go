@@ -87,12 +87,6 @@ func (s *Set) Run(ctx context.Context) error {
 	}
 }
 
-// GetShardCount returns the number of shards in the cluster.
-func (s *Set) GetShardCount() int { return len(s.replicas) }
-
-// GetCurrentEvent returns the newest event that the node has heard of, or 0.
-func (s *Set) GetCurrentEvent() uint32 { return s.getView().Event }
-
 // GetReplica returns the node's replica of shard, or nil if it has none.
 func (s *Set) GetReplica(shard int) *Replica {
 	if shard < 0 || shard >= len(s.replicas) {
@@ -109,16 +103,4 @@ func (s *Set) GetReplicas() (replicas []*Replica) {
 		}
 	}
 	return replicas
-}
-
-// StatusChanged returns a channel that is closed at the next change of any replica's status.
-func (s *Set) StatusChanged() <-chan struct{} { return s.statusChanges.Changed() }
-
-// ReadBarrier returns nil once each of replicas has applied everything that was committed before the call.
-func (s *Set) ReadBarrier(ctx context.Context, replicas []*Replica) error {
-	groupIDs := make([]consensus.GroupID, len(replicas))
-	for index, replica := range replicas {
-		groupIDs[index] = replica.ID()
-	}
-	return s.Host.ReadBarrier(ctx, groupIDs...)
 }

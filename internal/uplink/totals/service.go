@@ -13,7 +13,7 @@ import (
 )
 
 // Serve makes an aggregator answer the requests of [Client].
-func Serve(endpoint *transport.Endpoint, replicas *replica.Set) {
+func Serve(endpoint *transport.Endpoint, replicas replica.Shards) {
 	endpoint.HandleStream(service, []config.Role{config.RoleHub}, func(ctx context.Context, conn *transport.Conn) error {
 		for {
 			var requests []shardRequest
@@ -29,55 +29,45 @@ func Serve(endpoint *transport.Endpoint, replicas *replica.Set) {
 	})
 }
 
-func answerRequests(ctx context.Context, replicas *replica.Set, requests []shardRequest) []shardReply {
+func answerRequests(ctx context.Context, replicas replica.Shards, requests []shardRequest) []shardReply {
 	// A hub that has given up is not noticed before the reply. One that has not asks again.
 	ctx, cancel := context.WithTimeout(ctx, readSchedule.timeout)
 	defer cancel()
-	targets := make([]*replica.Replica, len(requests))
-	var readTargets []*replica.Replica
-	for index, request := range requests {
-		// A replica that is starting fails at once, so that the hub does not wait for it.
-		if target := replicas.GetReplica(request.Shard); target != nil && target.GetStatus().IsCaughtUp {
-			targets[index] = target
-			if request.Operation != operationCommand {
-				readTargets = append(readTargets, target)
-			}
-		}
-	}
-	var barrierErr error
-	if len(readTargets) > 0 {
-		barrierErr = replicas.ReadBarrier(ctx, readTargets)
-	}
 	replies := make([]shardReply, len(requests))
+	var readShards []int
 	var commands sync.WaitGroup
 	for index, request := range requests {
-		switch target := targets[index]; {
-		case target == nil:
+		switch {
+		case !replicas.GetStatus(request.Shard).IsCaughtUp: // Failing at once keeps the hub from waiting.
 			replies[index].Failure = fmt.Sprintf("shard %d is not here or has not caught up", request.Shard)
 		case request.Operation == operationCommand:
-			commands.Go(func() { replies[index] = submitCommand(ctx, target, request.Command) })
-		case barrierErr != nil:
-			replies[index].Failure = barrierErr.Error()
+			commands.Go(func() { replies[index] = submitCommand(ctx, replicas, request) })
 		default:
-			if err := target.ReadLocal(func(state *dedup.State) { replies[index] = readState(state, request) }); err != nil {
-				replies[index].Failure = err.Error()
-			}
+			readShards = append(readShards, request.Shard)
 		}
 	}
 	commands.Wait()
-	for index, target := range targets {
-		if target != nil {
-			replies[index].Leader = target.GetStatus().Leader
+	barrierErr := replicas.ReadBarrier(ctx, readShards)
+	for index, request := range requests {
+		if reply := &replies[index]; reply.Failure == "" && request.Operation != operationCommand {
+			err := barrierErr
+			if err == nil {
+				err = replicas.ReadLocal(request.Shard, func(state *dedup.State) { *reply = readState(state, request) })
+			}
+			if err != nil {
+				reply.Failure = err.Error()
+			}
 		}
+		replies[index].Leader = replicas.GetStatus(request.Shard).Leader
 	}
 	return replies
 }
 
-func submitCommand(ctx context.Context, target *replica.Replica, command *dedup.Command) shardReply {
-	if command == nil {
+func submitCommand(ctx context.Context, replicas replica.Shards, request shardRequest) shardReply {
+	if request.Command == nil {
 		return shardReply{Failure: "request has no command"}
 	}
-	switch err := target.Submit(ctx, *command); {
+	switch err := replica.Submit(ctx, replicas, request.Shard, *request.Command); {
 	case errors.Is(err, dedup.ErrStaleBase):
 		return shardReply{IsStaleBase: true}
 	case err != nil:
