@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -46,7 +47,8 @@ type committer struct {
 
 func newCommitter(node *config.Node, replicas replica.Shards, metrics *metrics) *committer {
 	c := &committer{node: node, replicas: replicas, metrics: metrics, shards: make([]shardFilter, replicas.GetShardCount())}
-	c.gatherTimer = time.AfterFunc(maxGatherDelay, c.proposeEntries)
+	c.gatherTimer = time.AfterFunc(math.MaxInt64, c.proposeEntries)
+	c.gatherTimer.Stop()
 	return c
 }
 
