@@ -32,6 +32,8 @@ fall, which makes blackout immediate and unable to flash.
 - In a venue of a few dozen seats the mean of `noise` would still cross the threshold, so the limiter sees `noise` as its mean grey.
 - **A wrong guess:** I expected zone means to pass scrolling text. The default `text` cue froze after one second in the bowl, where a letter is about as wide as a zone.
   Up to one font pixel a frame, the limiter now sees text at rest; faster text is limited like anything else.
+- **A second wrong guess:** 128 probes a zone are too few when neighbouring seats are unrelated. A sequence of random black and white seats, and a fast `sparkle`,
+  were held, because the sampling error of a change is 6% against a threshold of 8%. Media, `sparkle` and live input now get 2,048 probes a zone, at 0.66 ms a frame.
 - Live input is limited before its relay by the same function. The timeline's limiter sees it as grey, since hubs may hold different live frames. Live input at the limit
   combined with rapid cues can therefore exceed three flashes; that is the known gap.
 

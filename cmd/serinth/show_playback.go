@@ -25,7 +25,7 @@ func newPlaybackCommands() []*cobra.Command {
 		newPlaybackCommand(status, func(api *client.Client, _ []string) (client.Playback, error) {
 			return api.GetPlayback(status.Context())
 		}),
-		newButtonCommand(goCommand, func(api *client.Client, ctx context.Context, key string) (client.Playback, error) { //nolint:revive // The order of a method expression.
+		newButtonCommand(goCommand, func(api *client.Client, ctx context.Context, key string) (client.Playback, error) {
 			return api.Go(ctx, key, *expectedNext)
 		}),
 		newButtonCommand(back, (*client.Client).Back),

@@ -48,14 +48,14 @@ func (r *Renderer) getSample(entry *show.Entry, frame uint32) sample {
 		if err != nil {
 			return sample{} // Missing media stops its own frames, and must not stop those of the next cue.
 		}
-		*cached = cachedSample{key, r.zones.measure(scene.Render)}
+		zones := r.zones
+		if entry.HasEffect(frame, show.EffectMedia) || entry.HasEffect(frame, show.EffectSparkle) {
+			zones = r.denseZones
+		}
+		*cached = cachedSample{key, zones.measure(scene.Render)}
 	}
 	return cached.sample
 }
-
-// streamProbesPerZone is large because live input has no known mean. With probesPerZone, the sampling
-// error of per-seat noise reaches the threshold of a flash, and the limiter holds a third of its frames.
-const streamProbesPerZone = 2048
 
 // StreamLimiter applies the flash limiter's rule to live input. It is not safe for concurrent use.
 type StreamLimiter struct {
@@ -66,7 +66,7 @@ type StreamLimiter struct {
 
 // NewStreamLimiter returns a limiter whose history is black.
 func (r *Renderer) NewStreamLimiter() *StreamLimiter {
-	return &StreamLimiter{zones: newZones(r.geometry, streamProbesPerZone)}
+	return &StreamLimiter{zones: r.denseZones}
 }
 
 // Admit reports whether rgb, in which pixel i is seat i, may be shown at frame. If not, the caller

@@ -154,7 +154,8 @@ func TestStreamLimiter(t *testing.T) {
 func BenchmarkPrepare(b *testing.B) {
 	r := New(generateVenue(b, venue.ShapeBowl, 62_000))
 	for name, cue := range map[string]string{
-		"noise": `{"effect": "noise"}`, "wave": `{"effect": "wave"}`, "strobe": `{"effect": "wave", "params": {"speed": 10}}`,
+		"noise": `{"effect": "noise"}`, "wave": `{"effect": "wave"}`, "sparkle": `{"effect": "sparkle"}`,
+		"strobe": `{"effect": "wave", "params": {"speed": 10}}`,
 	} {
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()

@@ -19,9 +19,10 @@ var noStandings show.Standings
 
 // Renderer renders the frames of one venue. Its caches never change a result.
 type Renderer struct {
-	geometry *geometry
-	zones    zones
-	sources  Sources
+	geometry   *geometry
+	zones      zones
+	denseZones zones
+	sources    Sources
 
 	looksMutex sync.Mutex
 	looks      map[*show.Look][]layer
@@ -41,7 +42,10 @@ func New(v *venue.Venue) *Renderer { return NewWithSources(v, Sources{}) }
 // NewWithSources returns a renderer for v.
 func NewWithSources(v *venue.Venue, sources Sources) *Renderer {
 	g := newGeometry(v)
-	return &Renderer{geometry: g, zones: newZones(g, probesPerZone), sources: sources, looks: map[*show.Look][]layer{}}
+	return &Renderer{
+		geometry: g, sources: sources, looks: map[*show.Look][]layer{},
+		zones: newZones(g, probesPerZone), denseZones: newZones(g, denseProbesPerZone),
+	}
 }
 
 // Cache gives a hub's services one renderer for the current venue. The zero value is ready for use.

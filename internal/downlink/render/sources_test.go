@@ -2,6 +2,7 @@ package render
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"image"
 	"image/png"
@@ -93,5 +94,33 @@ func TestChaseIdentifyAndWinner(t *testing.T) {
 		timeline := addCue(t, &show.Timeline{}, 0, `{"effect": "winner", "params": {"target": "`+target+`"}}`)
 		expectFrame(t, r, timeline, 0, "03061a 03061a 03061a")
 		expectFrame(t, r, timeline.WithStandings(getNextStamp(timeline, 0), show.Standings{WinnerSection: "C", WinnerSeat: new(int32(1))}), 0, expected)
+	}
+}
+
+func TestFineRandomPatternsAreNotFlashes(t *testing.T) {
+	const seatCount, frameCount = 40_000, 90
+	// An uncompressed FSEQ v2 file in which every seat is black or white at random in every frame.
+	file := append([]byte("PSEQ\x20\x00\x00\x02\x20\x00"), make([]byte, 22)...)
+	binary.LittleEndian.PutUint32(file[10:], BytesPerSeat*seatCount)
+	file[14], file[18] = frameCount, 33
+	for pixel := range uint64(seatCount * frameCount) {
+		value := byte(mixBits(pixel*goldenGamma) % 2 * 255)
+		file = append(file, value, value, value)
+	}
+	clip, err := media.Convert(t.Context(), file, media.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	r := NewWithSources(generateVenue(t, venue.ShapeBowl, seatCount), Sources{Media: &testSources{clip: clip}})
+	for _, cue := range []string{
+		`{"effect": "media", "params": {"media": "twinkle"}}`,
+		`{"effect": "sparkle", "params": {"speed": 15, "density": 0.6, "color": "#f00"}}`,
+	} {
+		timeline := addCue(t, &show.Timeline{}, 0, cue)
+		for frame := uint32(windowFrameCount); frame <= frameCount; frame += windowFrameCount {
+			if r.FindShownFrame(timeline, frame) != frame {
+				t.Errorf("%s is limited at frame %d", cue, frame)
+			}
+		}
 	}
 }

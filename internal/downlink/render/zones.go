@@ -6,13 +6,16 @@ import (
 )
 
 const (
-	zoneGridSize      = 4
-	maxZoneCount      = zoneGridSize * zoneGridSize
-	probesPerZone     = 128
-	minProbesPerZone  = 32
-	signalsPerZone    = 3
-	signalScale       = 255 * 255
-	redSignalGainBy10 = 16 // A saturated red flash counts from a smaller change than a luminance flash.
+	zoneGridSize  = 4
+	maxZoneCount  = zoneGridSize * zoneGridSize
+	probesPerZone = 128
+	// denseProbesPerZone is for pictures in which neighbouring seats may be unrelated. For random black
+	// and white, the error of a change in the mean is 6% with probesPerZone, and 1.6% with this.
+	denseProbesPerZone = 2048
+	minProbesPerZone   = 32
+	signalsPerZone     = 3
+	signalScale        = 255 * 255
+	redSignalGainBy10  = 16 // A saturated red flash counts from a smaller change than a luminance flash.
 )
 
 // zones divides a sample of the seats into compact groups of equal size, which the flash limiter watches.
@@ -35,8 +38,8 @@ func newZones(g *geometry, maxZoneSize int) zones {
 		gridSize /= 2
 	}
 	splitAlong := func(along axis, seats []int32) (parts [][]int32) {
-		slices.SortStableFunc(seats, func(a, b int32) int {
-			return cmp.Compare(g.seats[a].coordinates[along], g.seats[b].coordinates[along])
+		slices.SortFunc(seats, func(a, b int32) int {
+			return cmp.Or(cmp.Compare(g.seats[a].coordinates[along], g.seats[b].coordinates[along]), cmp.Compare(a, b))
 		})
 		for i := range gridSize {
 			parts = append(parts, seats[i*len(seats)/gridSize:(i+1)*len(seats)/gridSize])
@@ -46,6 +49,9 @@ func newZones(g *geometry, maxZoneSize int) zones {
 	var result zones
 	for _, column := range splitAlong(axisEast, probes) {
 		result = append(result, splitAlong(axisSouth, column)...)
+	}
+	for _, seats := range result {
+		slices.Sort(seats) // Rendering reads memory in order.
 	}
 	return result
 }
