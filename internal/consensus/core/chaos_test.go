@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"bytes"
 	"flag"
 	"fmt"
 	"maps"
@@ -103,7 +104,7 @@ func (c *chaos) loseData(n *simulatedNode, downtime time.Duration) {
 	switch name := drawValue(c.simulation, "raft/log", "raft/snapshot-0"); {
 	case c.drawBool(0.25) && len(n.disk.GetFile(name)) > 0:
 		content := n.disk.GetFile(name)
-		content[c.random.IntN(len(content))] ^= 1 << c.random.IntN(8)
+		content[c.random.IntN(len(bytes.TrimRight(content, "\x00")))] ^= 1 << c.random.IntN(8)
 		n.disk.SetFile(name, content)
 	case c.drawBool(0.7) && len(n.backups) > 0:
 		n.disk = drawValue(c.simulation, n.backups[len(n.backups)-1], drawValue(c.simulation, n.backups...)).CopyAfterPowerLoss(c.random)

@@ -8,18 +8,19 @@ import (
 )
 
 const (
-	// writeRetryTicks is the delay after a failed write.
-	writeRetryTicks = 5
+	// The delay after a failed write doubles from minWriteRetryTicks to maxWriteRetryTicks.
+	minWriteRetryTicks = 3
+	maxWriteRetryTicks = 24
 	// maxHeldCount bounds a replica's responses that wait for the disk. Newer ones are dropped, as a network may do.
 	maxHeldCount = 4 * maxInflightCount
 )
 
 // disk is the state of the log that all replicas share.
 type disk struct {
-	isCheckpointDue bool
-	isWriting       bool
-	startedAt       time.Duration
-	retryTick       int
+	isCheckpointDue           bool
+	isWriting                 bool
+	startedAt                 time.Duration
+	retryTick, retryTickCount int
 	// appendedSize counts the log bytes since the last compaction began.
 	appendedSize int
 	isCompacting bool
@@ -127,8 +128,11 @@ func (r *replica) takeUpdate(isCheckpoint bool) Update {
 func (n *Node) FinishWrite(now time.Duration, isSynced bool) {
 	n.disk.isWriting = false
 	n.health.recordWrite(n.tick, now-n.disk.startedAt, isSynced)
-	if !isSynced {
-		n.disk.isCheckpointDue, n.disk.retryTick = true, n.tick+writeRetryTicks
+	if isSynced {
+		n.disk.retryTickCount = 0
+	} else {
+		n.disk.retryTickCount = min(max(2*n.disk.retryTickCount, minWriteRetryTicks), maxWriteRetryTicks)
+		n.disk.isCheckpointDue, n.disk.retryTick = true, n.tick+n.disk.retryTickCount
 	}
 	for _, r := range n.replicas {
 		d := &r.durability

@@ -15,7 +15,7 @@ const (
 	maxAppendSize = 1 << 20
 	// A leader sends a follower at most this much that the follower has not synced.
 	maxInflightCount = 1024
-	maxInflightSize  = 8 << 20
+	maxInflightSize  = 4 << 20
 )
 
 // silentLogger discards the library's narration, and still panics on its broken invariants.

@@ -3,7 +3,7 @@
 //	log         the updates of all groups, one checksummed frame for each sync
 //	snapshot-N  the newest snapshot of group N
 //
-// The log only grows, until a checkpoint replaces it by renaming. Snapshots are replaced the same way.
+// Frames are only added to the log, until a checkpoint replaces it by renaming. Snapshots are replaced the same way.
 // Every file starts with a checksummed format version.
 //
 // A damaged file does not stop [Open]. It returns the part that it can verify and marks the groups

@@ -20,8 +20,14 @@ const (
 	flagBase
 )
 
-// maxRetainedBufferSize keeps one large write from pinning its buffer.
-const maxRetainedBufferSize = 4 << 20
+const (
+	// maxRetainedBufferSize keeps one large write from pinning its buffer.
+	maxRetainedBufferSize = 4 << 20
+	// A sync that extends a file also commits the file system's journal. A small frame that reaches the
+	// end of the log is therefore followed by zeros, which later frames overwrite.
+	paddingSize        = 256 << 10
+	maxPaddedFrameSize = paddingSize / 8
+)
 
 func appendUpdate(buffer []byte, update core.Update) []byte {
 	var flags uint64
@@ -59,6 +65,12 @@ func (d *decoder) readUpdate() core.Update {
 // Write makes write durable with one sync, or with a rename if it is a checkpoint. The first write,
 // and the first after a failure, must be a checkpoint. Calls must not overlap.
 func (s *Store) Write(write core.Write) (err error) {
+	if s.hasFailed {
+		// A checkpoint can have tens of megabytes, so test the disk before encoding it again.
+		if err := platform.ReplaceFile(s.fileSystem, probeName, []byte{0}); err != nil {
+			return fmt.Errorf("write the Raft log: %w", err)
+		}
+	}
 	buffer, offset := s.buffer[:0], s.logSize
 	if write.IsCheckpoint {
 		buffer, offset = appendFileHeader(buffer, logMagic), fileHeaderSize
@@ -71,19 +83,24 @@ func (s *Store) Write(write core.Write) (err error) {
 		buffer = appendUpdate(buffer, update)
 	}
 	putFrameHeader(buffer[start:], offset, buffer[start+frameHeaderSize:])
+	frameSize := len(buffer) - start
+	end := offset + int64(frameSize)
+	if (write.IsCheckpoint || end > s.fileSize) && frameSize <= maxPaddedFrameSize {
+		buffer = append(buffer, make([]byte, min(paddingSize, 64*frameSize))...)
+	}
 	if cap(buffer) <= maxRetainedBufferSize {
 		s.buffer = buffer
 	}
 	if write.IsCheckpoint {
-		err = s.replaceLog(buffer)
-	} else if _, err = s.logFile.Write(buffer); err == nil {
+		s.fileSize, err = 0, s.replaceLog(buffer)
+	} else if _, err = s.logFile.WriteAt(buffer, offset); err == nil {
 		err = s.logFile.Sync()
 	}
-	if err != nil {
+	if s.hasFailed = err != nil; s.hasFailed {
 		// After a failed sync the kernel may have dropped the dirty pages, so this file is never used again.
 		return fmt.Errorf("write the Raft log: %w", errors.Join(err, s.Close()))
 	}
-	s.logSize = offset + int64(len(buffer)-start)
+	s.logSize, s.fileSize = end, max(s.fileSize, offset+int64(len(buffer)-start))
 	return nil
 }
 
@@ -95,7 +112,7 @@ func (s *Store) replaceLog(content []byte) (err error) {
 	if err := s.Close(); err != nil {
 		return err
 	}
-	s.logFile, err = s.fileSystem.OpenFile(logName, os.O_WRONLY|os.O_APPEND)
+	s.logFile, err = s.fileSystem.OpenFile(logName, os.O_WRONLY)
 	return err
 }
 

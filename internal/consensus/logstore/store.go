@@ -19,6 +19,7 @@ import (
 const (
 	directoryName = "raft"
 	logName       = directoryName + "/log"
+	probeName     = directoryName + "/probe"
 )
 
 type snapshotFile struct {
@@ -31,8 +32,10 @@ type snapshotFile struct {
 type Store struct {
 	fileSystem platform.FS
 	logFile    platform.File
-	logSize    int64
-	buffer     []byte
+	// logSize is the end of the last frame. Zeros follow it, up to fileSize.
+	logSize, fileSize int64
+	hasFailed         bool
+	buffer            []byte
 
 	snapshotMutex sync.Mutex
 	snapshots     map[core.GroupID]snapshotFile

@@ -16,7 +16,7 @@ import (
 	"github.com/serinth-live/serinth/internal/platform"
 )
 
-// FS holds files that only grow, as those of package logstore do.
+// FS holds its files in memory.
 type FS struct {
 	names, syncedNames map[string]*inode
 	// operationsLeft is the number of changes and syncs that still succeed. Negative means all.
@@ -24,8 +24,30 @@ type FS struct {
 }
 
 type inode struct {
-	data       []byte
-	syncedSize int
+	data []byte
+	// unsynced holds the writes since the last sync, oldest first.
+	unsynced []write
+}
+
+type write struct {
+	offset int
+	// replaced is the earlier content of the range, which is shorter than size if the file grew.
+	replaced []byte
+	size     int
+}
+
+// copyAfterPowerLoss undoes a random range of each unsynced write, so a later part may survive an earlier one.
+func (n *inode) copyAfterPowerLoss(random *rand.Rand) []byte {
+	data := slices.Clone(n.data)
+	for _, w := range slices.Backward(n.unsynced) {
+		before := append(slices.Clone(w.replaced), make([]byte, w.size-len(w.replaced))...)
+		a, b := random.IntN(w.size+1), random.IntN(w.size+1)
+		if random.IntN(2) == 0 {
+			a, b = 0, w.size*random.IntN(2)
+		}
+		copy(data[w.offset+min(a, b):], before[min(a, b):max(a, b)])
+	}
+	return data
 }
 
 // New returns an empty file system.
@@ -47,7 +69,7 @@ func (f *FS) startOperation() error {
 
 // SetFile durably sets the content of name, and keeps data.
 func (f *FS) SetFile(name string, data []byte) {
-	f.names[name] = &inode{data: data, syncedSize: len(data)}
+	f.names[name] = &inode{data: data}
 	f.syncedNames[name] = f.names[name]
 }
 
@@ -60,13 +82,13 @@ func (f *FS) GetFile(name string) []byte {
 }
 
 // CopyAfterPowerLoss returns what a power loss could leave: each unsynced
-// name change is kept or lost, and each unsynced append is cut at a random length.
+// name change is kept or lost, and each unsynced write is kept, lost or torn.
 func (f *FS) CopyAfterPowerLoss(random *rand.Rand) *FS {
 	survivor, all := New(), maps.Clone(f.names)
 	maps.Copy(all, f.syncedNames)
 	for _, name := range slices.Sorted(maps.Keys(all)) {
 		if node := []*inode{f.names[name], f.syncedNames[name]}[random.IntN(2)]; node != nil {
-			survivor.SetFile(name, slices.Clip(node.data[:node.syncedSize+random.IntN(len(node.data)-node.syncedSize+1)]))
+			survivor.SetFile(name, node.copyAfterPowerLoss(random))
 		}
 	}
 	return survivor
@@ -142,20 +164,25 @@ type file struct {
 
 func (f *file) Read(buffer []byte) (int, error) { return f.reader.Read(buffer) }
 
-// Write stores half of data when it fails.
-func (f *file) Write(data []byte) (int, error) {
+func (f *file) Write(data []byte) (int, error) { return f.WriteAt(data, int64(len(f.node.data))) }
+
+// WriteAt stores half of data when it fails.
+func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 	err := f.fileSystem.startOperation()
 	if err != nil {
 		data = data[:len(data)/2]
 	}
-	f.node.data = append(f.node.data, data...)
+	node := f.node
+	replaced := slices.Clone(node.data[offset:min(len(node.data), int(offset)+len(data))])
+	node.unsynced = append(node.unsynced, write{int(offset), replaced, len(data)})
+	node.data = append(node.data, data[copy(node.data[offset:], data):]...)
 	return len(data), err
 }
 
 func (f *file) Sync() error {
 	err := f.fileSystem.startOperation()
 	if err == nil {
-		f.node.syncedSize = len(f.node.data)
+		f.node.unsynced = nil
 	}
 	return err
 }
