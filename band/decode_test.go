@@ -22,3 +22,13 @@ func TestLostTileIsDecodedFromItsGroup(t *testing.T) {
 		t.Errorf("plays are %+v, expected one in 0xbeef", plays)
 	}
 }
+
+func TestResentAddressKeepsBufferedFrames(t *testing.T) {
+	f := newLockedFixture(t)
+	f.expectVerdict(newTileHeader(f.getUpcomingFrame(), 1), radio.White, Accepted)
+	address := f.GetAddress()
+	address.Version++
+	if !f.ReceiveAssignment(radio.Assignment{BandID: f.GetID(), Address: address}) || len(f.playPending()) != 1 {
+		t.Error("the band refused the new version or dropped its frame")
+	}
+}

@@ -80,8 +80,11 @@ func (b *Band) ReceiveAssignment(assignment radio.Assignment) bool {
 	if assignment.BandID != b.config.ID || assignment.Address.Version <= b.stored.Address.Version {
 		return false
 	}
-	b.stored.Address = assignment.Address
-	b.player.discardPending()
+	b.stored.Address.Version = assignment.Address.Version
+	if b.stored.Address != assignment.Address { // A resent address must not cost a frame.
+		b.stored.Address = assignment.Address
+		b.player.discardPending()
+	}
 	return true
 }
 
