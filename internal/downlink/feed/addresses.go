@@ -37,14 +37,16 @@ type locatedAssignment struct {
 
 // NewAddressBook indexes pending, which yields each assignment with its band's tile or AnyTile, newest first.
 func NewAddressBook(pending iter.Seq2[radio.Assignment, int]) *AddressBook {
-	book := &AddressBook{}
+	book, index := &AddressBook{}, 0
 	for assignment, tile := range pending {
 		for len(book.byTile) <= tile+1 {
 			book.byTile = append(book.byTile, nil)
 		}
 		book.byTile[tile+1] = append(book.byTile[tile+1], assignment)
-		if len(book.recent) < recentCount {
+		if index++; index <= recentCount {
 			book.recent = append(book.recent, locatedAssignment{assignment, tile})
+		} else if index == recentCount+1 { // Those that came in one import with this one are not special.
+			book.recent = slices.DeleteFunc(book.recent, func(a locatedAssignment) bool { return a.Address.Version == assignment.Address.Version })
 		}
 	}
 	return book
@@ -103,7 +105,7 @@ func (b *AddressBook) getAssignments(tile int) []radio.Assignment {
 func (e *Encoder) appendAddresses(dst []byte, gateway int, frame uint32, book *AddressBook, buffers *encodeBuffers) []byte {
 	schedule := &e.plan.Schedules[gateway]
 	slot, hasTurn := e.plan.Grid.FindAddressSlot(frame, schedule.Turns)
-	if !hasTurn || book == nil || len(book.recent) == 0 {
+	if !hasTurn || book == nil || len(book.byTile) == 0 {
 		return dst
 	}
 	random := rand.New(rand.NewPCG(uint64(frame), uint64(gateway)))

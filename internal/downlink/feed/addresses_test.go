@@ -8,11 +8,11 @@ import (
 	"github.com/serinth-live/serinth/radio"
 )
 
-// newTestBook returns a book in which band i is expected in tiles[i].
+// newTestBook returns a book in which band i is expected in tiles[i]. Band 0 has the newest address.
 func newTestBook(tiles []int) *AddressBook {
 	return NewAddressBook(func(yield func(radio.Assignment, int) bool) {
 		for band, tile := range tiles {
-			if !yield(radio.Assignment{BandID: uint32(band)}, tile) {
+			if !yield(radio.Assignment{BandID: uint32(band), Address: radio.Address{Version: uint32(max(2-band, 1))}}, tile) {
 				return
 			}
 		}
@@ -49,7 +49,7 @@ func TestBulkImportStarvesNoAddress(t *testing.T) {
 			counts[band]++
 		}
 	}
-	if len(counts) != 600 || counts[0] != packetCount {
+	if len(counts) != 600 || counts[0] != packetCount || counts[2] > packetCount/10 {
 		t.Errorf("%d of 600 bands were sent, and the newest in %d of %d packets", len(counts), counts[0], packetCount)
 	}
 }
