@@ -23,6 +23,7 @@ const logReadTimeout = time.Second
 type showLog struct {
 	world    *world.World
 	seats    []int32
+	clips    clipSet
 	renderer *render.Renderer
 	rgb      []byte
 
@@ -36,7 +37,8 @@ type showLog struct {
 }
 
 func newShowLog(w *world.World, site *venue.Venue, seats []int32) *showLog {
-	return &showLog{world: w, seats: seats, renderer: render.New(site), rgb: make([]byte, render.BytesPerSeat*len(seats))}
+	clips := clipSet{}
+	return &showLog{world: w, seats: seats, clips: clips, renderer: render.NewWithSources(site, render.Sources{Media: clips}), rgb: make([]byte, render.BytesPerSeat*len(seats))}
 }
 
 func (l *showLog) update(ctx context.Context, hub *client.Client) error {
@@ -59,6 +61,9 @@ func (l *showLog) update(ctx context.Context, hub *client.Client) error {
 	}
 	for _, entry := range timeline.Entries {
 		if entry.Revision > l.timeline.GetNewestEntry().Revision {
+			if err := l.clips.download(ctx, hub, &entry); err != nil {
+				return err
+			}
 			l.timeline.Entries = append(l.timeline.Entries, entry)
 		}
 	}

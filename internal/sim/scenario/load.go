@@ -97,6 +97,7 @@ func Parse(path string, data []byte) (*Scenario, *venue.Venue, error) {
 	if err := root.getError(); err != nil {
 		return nil, nil, err
 	}
+	s.resolveMedia(root, filepath.Dir(path))
 	built := s.loadVenue(root.getKey("venue"), filepath.Dir(path))
 	if built != nil {
 		for index := range s.Events {

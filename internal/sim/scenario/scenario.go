@@ -17,6 +17,8 @@ type Scenario struct {
 	Cluster  Cluster       `yaml:"cluster"`
 	Radio    Radio         `yaml:"radio"`
 	Bands    Bands         `yaml:"bands"`
+	// Media maps the names that cues use to files. [Load] makes the paths absolute.
+	Media map[string]string `yaml:"media,omitempty"`
 	// Cues and Events are sorted by time; equal times keep the file's order.
 	Cues   []Cue   `yaml:"cues,omitempty"`
 	Inputs []Input `yaml:"inputs,omitempty"`

@@ -63,6 +63,9 @@ func (m *Machine) scheduleShow(ctx context.Context, encodedVenue []byte) error {
 	if err := m.API.SetReportInterval(ctx, s.Bands.ReportInterval); err != nil {
 		return explainError(ctx, "set the report interval", err)
 	}
+	if err := m.uploadMedia(ctx); err != nil {
+		return explainError(ctx, "upload the media", err)
+	}
 	if err := m.setInputs(ctx); err != nil {
 		return explainError(ctx, "set the inputs", err)
 	}
