@@ -13,7 +13,7 @@ type Report struct {
 	SeatCount    int        `json:"seat_count"`
 	SectionCount int        `json:"section_count"`
 	BoundsM      [4]float64 `json:"bounds_m" doc:"min_x, min_y, max_x, max_y"`
-	UnboundCount int        `json:"unbound_seat_count" doc:"Seats without a band."`
+	UnboundCount int        `json:"unbound_seat_count" doc:"Seats to which the file gives no band."`
 	// DuplicatePositions are the seats at the same position as an earlier one.
 	DuplicatePositions Finding   `json:"duplicate_positions"`
 	Coverage           *Coverage `json:"coverage,omitempty" doc:"Absent without gateways."`

@@ -10,10 +10,11 @@ import (
 
 func init() { registerService(addShowService) }
 
-// addShowService adds the cue list with its follows, and the media library.
+// addShowService adds the venue check, the cue list with its follows, and the media library.
 func addShowService(n *node) error {
 	store := mediastore.New(n.env, n.endpoint, n.machine, n.playback)
 	n.renderers.Sources.Media = store
+	n.api.AddVenueCheckOperations()
 	n.api.AddShowOperations(n.playback)
 	n.api.AddPlaybackOperations(n.playback, &n.renderers, n.clock)
 	n.api.AddMediaOperations(n.playback, store)
