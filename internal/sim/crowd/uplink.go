@@ -8,10 +8,10 @@ import (
 )
 
 const (
-	// maxReportDelay is how far the simulation may trail real time before it skips reports. Sending
-	// them all at once would be a burst that the scenario does not contain. Skipping makes the run invalid
-	// if it is frequent.
-	maxReportDelay = 500 * time.Millisecond
+	// maxReportDelay is how far the simulation may trail real time and still send every report. Catching
+	// up is a burst that the scenario does not contain, and a longer one could overflow a healthy gateway's
+	// queue. Older reports are skipped, which makes the run invalid if it is frequent.
+	maxReportDelay = 3 * time.Second
 	// minReportInterval is about three airtimes of a report, and bounds the work of any rate factor.
 	minReportInterval = time.Millisecond
 	// rebootBurstDuration and one stepInterval make up the 100 ms in which all bands of a burst report.
