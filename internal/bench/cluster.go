@@ -29,6 +29,7 @@ const aggregatorCount = 3
 type cluster struct {
 	config.Cluster
 	authority *config.Authority
+	directory string
 	// hubListener holds the hub's address, which the aggregators dial for a view that they do not need. It accepts nothing.
 	hubListener net.Listener
 	processIDs  []int
@@ -38,6 +39,7 @@ type cluster struct {
 // start starts the aggregators, which run until ctx ends. One that exits earlier is reported to fail.
 // The caller ends ctx and then calls wait, also after an error.
 func (c *cluster) start(ctx context.Context, fail context.CancelCauseFunc, options Options) (err error) {
+	c.directory = options.Directory
 	if c.authority, err = config.GenerateAuthority(); err != nil {
 		return err
 	}
@@ -52,7 +54,7 @@ func (c *cluster) start(ctx context.Context, fail context.CancelCauseFunc, optio
 	}
 	c.Cluster = config.NewCluster([]config.Member{{Name: config.NewName(config.RoleHub, 0), Address: c.hubListener.Addr().String()}}, aggregators)
 	for _, member := range aggregators {
-		directory := filepath.Join(options.Directory, member.Name.DirectoryName())
+		directory := filepath.Join(c.directory, member.Name.DirectoryName())
 		if err := c.authority.WriteNode(directory, c.Cluster, member, true); err != nil {
 			return err
 		}
@@ -102,7 +104,7 @@ func (c *cluster) createClient(name config.Name) (*platform.Environment, *transp
 		return nil, nil, err
 	}
 	env := &platform.Environment{
-		Config: node, Clock: platform.SystemClock{}, Network: platform.SystemNetwork{},
+		Config: node, Clock: platform.SystemClock{}, FS: platform.DirectoryFS(c.directory), Network: platform.SystemNetwork{},
 		Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 	}
 	endpoint, err := transport.Listen(env)
