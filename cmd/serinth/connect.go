@@ -30,6 +30,16 @@ type connectionFlags struct {
 	timeout                               time.Duration
 }
 
+func addConnectionFlags(cmd *cobra.Command) *connectionFlags {
+	connection, flags := &connectionFlags{}, cmd.Flags()
+	flags.StringVar(&connection.directory, "dir", "", "directory of serinth init or serinth demo (default $"+directoryVariable+")")
+	flags.StringSliceVar(&connection.urls, "hub", nil, "URL of each hub (default: those of --dir)")
+	flags.StringVar(&connection.tokenFile, "token-file", "", "file with the token (default: the operator's token of --dir)")
+	flags.StringVar(&connection.certificateFile, "ca-file", "", "root certificate (default: ca.pem beside the token file)")
+	flags.DurationVar(&connection.timeout, "timeout", client.DefaultTimeout, "how long to retry each request")
+	return connection
+}
+
 // operatorAction calls the API. It returns the value to print with --json, and a function that prints it as text.
 // In that text, tabs separate aligned columns.
 type operatorAction func(cmd *cobra.Command, api *client.Client, args []string) (result any, printText func(io.Writer), err error)
@@ -37,14 +47,8 @@ type operatorAction func(cmd *cobra.Command, api *client.Client, args []string) 
 // newOperatorCommand gives cmd the connection flags and --json, and makes it run action.
 // A request that the hub refuses as invalid gives exit status 2.
 func newOperatorCommand(cmd *cobra.Command, action operatorAction) *cobra.Command {
-	var connection connectionFlags
-	flags := cmd.Flags()
-	flags.StringVar(&connection.directory, "dir", "", "directory of serinth init or serinth demo (default $"+directoryVariable+")")
-	flags.StringSliceVar(&connection.urls, "hub", nil, "URL of each hub (default: those of --dir)")
-	flags.StringVar(&connection.tokenFile, "token-file", "", "file with the token (default: the operator's token of --dir)")
-	flags.StringVar(&connection.certificateFile, "ca-file", "", "root certificate (default: ca.pem beside the token file)")
-	flags.DurationVar(&connection.timeout, "timeout", client.DefaultTimeout, "how long to retry each request")
-	isJSON := flags.Bool("json", false, "print the result as one line of JSON")
+	connection := addConnectionFlags(cmd)
+	isJSON := cmd.Flags().Bool("json", false, "print the result as one line of JSON")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		api, err := connection.newClient()
 		if err != nil {

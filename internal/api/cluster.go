@@ -37,6 +37,16 @@ func (s *Server) AddClusterOperations(health Health, clock *venueclock.Service) 
 		return &RawResponse{plainTextType, []byte("ready\n")}, nil
 	})
 
+	readCluster := func(statuses map[config.Name]control.NodeStatus) (cluster client.Cluster, err error) {
+		// The hub's own status is current, and is known even while no voter is reachable.
+		if statuses[s.env.Config.Name], err = control.NewNodeStatus(health.GetStatus()); err != nil {
+			return cluster, fmt.Errorf("encode status: %w", err)
+		}
+		cluster = s.describeCluster(statuses)
+		cluster.Clock = describeClock(clock.GetStatus())
+		cluster.Alerts = s.listAlerts(&cluster)
+		return cluster, nil
+	}
 	Register(s, Operation{
 		Route: "GET /v1/cluster", ID: "getCluster", Summary: "Read the state of nodes, shards and the clock", IsServedDuringRecovery: true,
 	}, func(ctx context.Context, _ *struct{}) (*Response[client.Cluster], error) {
@@ -44,14 +54,10 @@ func (s *Server) AddClusterOperations(health Health, clock *venueclock.Service) 
 		if err != nil {
 			return nil, err
 		}
-		// The hub's own status is current, and is known even while no voter is reachable.
-		if statuses[s.env.Config.Name], err = control.NewNodeStatus(health.GetStatus()); err != nil {
-			return nil, fmt.Errorf("encode status: %w", err)
-		}
-		cluster := s.describeCluster(statuses)
-		cluster.Clock, cluster.Alerts = describeClock(clock.GetStatus()), s.listAlerts(&cluster)
-		return NewResponse(cluster), nil
+		cluster, err := readCluster(statuses)
+		return NewResponse(cluster), err
 	})
+	s.scrapedMetrics.MustRegister(clusterCollector{s, readCluster})
 }
 
 func (s *Server) describeCluster(statuses map[config.Name]control.NodeStatus) client.Cluster {

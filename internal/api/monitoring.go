@@ -34,10 +34,8 @@ func (s *Server) addMonitoringOperations() {
 		return &RawResponse{"application/json", document}, err
 	})
 
-	// These collectors stay out of the node's own registry, which is gathered every second for the status stream.
-	process := prometheus.NewRegistry()
-	process.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	local := control.LabelWithNode(s.env.Config.Name, prometheus.Gatherers{s.env.Metrics, process})
+	s.scrapedMetrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	local := control.LabelWithNode(s.env.Config.Name, prometheus.Gatherers{s.env.Metrics, s.scrapedMetrics})
 	options := promhttp.HandlerOpts{ErrorHandling: promhttp.ContinueOnError, ErrorLog: slog.NewLogLogger(s.env.Logger.Handler(), slog.LevelWarn)}
 	Register(s, Operation{
 		Route: "GET /metrics", ID: "getMetrics", Summary: "Read every node's Prometheus metrics",

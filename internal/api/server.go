@@ -47,18 +47,21 @@ type Server struct {
 	rises      riseDetector
 	pools      [classCount]chan struct{}
 	responses  *prometheus.CounterVec
-	refusals   *prometheus.CounterVec
+	// scrapedMetrics are gathered only for /metrics, unlike the node's own, which also go to the other hubs.
+	scrapedMetrics *prometheus.Registry
+	refusals       *prometheus.CounterVec
 }
 
 // NewServer returns a server with the operations that need only the control machine.
 func NewServer(env *platform.Environment, machine *control.Machine, seating *seating.Service) *Server {
 	metrics := promauto.With(env.Metrics)
 	s := &Server{
-		env:     env,
-		machine: machine,
-		seating: seating,
-		rises:   riseDetector{samples: map[string]counterSample{}},
-		mux:     http.NewServeMux(),
+		env:            env,
+		machine:        machine,
+		seating:        seating,
+		scrapedMetrics: prometheus.NewRegistry(),
+		rises:          riseDetector{samples: map[string]counterSample{}},
+		mux:            http.NewServeMux(),
 		responses: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "serinth_api_responses_total",
 			Help: "Responses to admitted API requests.",
@@ -67,6 +70,9 @@ func NewServer(env *platform.Environment, machine *control.Machine, seating *sea
 			Name: "serinth_api_refused_total",
 			Help: "API requests that were refused before their body was read.",
 		}, []string{"reason"}),
+	}
+	for _, reason := range []string{"token", "role"} { // Alerts on an increase need the counter to start at 0.
+		s.refusals.WithLabelValues(reason)
 	}
 	for class, limits := range classLimits {
 		s.pools[class] = make(chan struct{}, limits.maxRequestCount)

@@ -1,6 +1,9 @@
 package control
 
-import "errors"
+import (
+	"errors"
+	"strings"
+)
 
 // Errors that an apply function wraps to classify a rejection.
 var (
@@ -25,7 +28,7 @@ type RejectionError struct {
 
 // Reject converts err to a [RejectionError], for input that is refused before it reaches the log.
 func Reject(err error) *RejectionError {
-	return &RejectionError{Message: err.Error(), IsConflict: errors.Is(err, ErrConflict), IsNotFound: errors.Is(err, ErrNotFound)}
+	return &RejectionError{Message: strings.ToValidUTF8(err.Error(), "?"), IsConflict: errors.Is(err, ErrConflict), IsNotFound: errors.Is(err, ErrNotFound)}
 }
 
 func (e *RejectionError) Error() string { return e.Message }

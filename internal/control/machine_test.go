@@ -211,3 +211,18 @@ func FuzzRestore(f *testing.F) {
 		}
 	})
 }
+
+func TestLargeResultsKeepStateBounded(t *testing.T) {
+	machine := controltest.NewMachine(t)
+	echo := control.NewCommand(control.NewSection(machine, "echo", 0), "echo", func(count, size int, _ control.Meta) (int, string, error) {
+		return count + 1, strings.Repeat("x", size), nil
+	})
+	for index := range 24 {
+		if _, err := echo.Submit(t.Context(), fmt.Sprint(index), 1<<20); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if data, err := machine.Snapshot(); err != nil || len(data) < 15<<20 || len(data) > 17<<20 {
+		t.Errorf("snapshot has %d bytes and error %v after 24 MiB of results, expected about 16 MiB", len(data), err)
+	}
+}

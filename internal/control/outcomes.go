@@ -7,6 +7,8 @@ import "encoding/json"
 const (
 	MaxIdempotencyKeyCount = 50_000
 	maxInternalKeyCount    = 4096
+	// maxOutcomeSize bounds the results in one table, in bytes. A cue's result can have 64 KiB.
+	maxOutcomeSize = 16 << 20
 )
 
 // outcome is the recorded result of the first command with a key.
@@ -17,9 +19,17 @@ type outcome struct {
 	Rejection   *RejectionError `json:"rejection,omitempty"`
 }
 
-// outcomeTable remembers the newest outcomes. It evicts by count and never by time, so replicas agree.
+func (o *outcome) getSize() int {
+	if o.Rejection != nil {
+		return len(o.Rejection.Message)
+	}
+	return len(o.Result)
+}
+
+// outcomeTable remembers the newest outcomes. It evicts by count and size, never by time, so replicas agree.
 type outcomeTable struct {
 	capacity int
+	size     int
 	ordered  []*outcome
 	byKey    map[digest]*outcome
 }
@@ -33,9 +43,10 @@ func newOutcomeTable(capacity int, outcomes []*outcome) *outcomeTable {
 }
 
 func (t *outcomeTable) add(o *outcome) {
-	if len(t.ordered) == t.capacity {
+	for t.size += o.getSize(); len(t.ordered) == t.capacity || len(t.ordered) > 0 && t.size > maxOutcomeSize; {
+		t.size -= t.ordered[0].getSize()
 		delete(t.byKey, t.ordered[0].Key)
-		t.ordered = t.ordered[1:]
+		t.ordered[0], t.ordered = nil, t.ordered[1:]
 	}
 	t.ordered = append(t.ordered, o)
 	t.byKey[o.Key] = o
