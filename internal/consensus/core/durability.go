@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -71,6 +72,11 @@ func (r *replica) deliverWhenDurable(message *pb.Message) {
 	default:
 		d.heldByWrite = holdResponse(d.heldByWrite, message)
 	}
+}
+
+func (r *replica) isVoteUnsynced() bool {
+	isVote := func(message *pb.Message) bool { return message.GetType() == pb.MsgVoteResp && !message.GetReject() }
+	return slices.ContainsFunc(r.durability.held, isVote) || slices.ContainsFunc(r.durability.heldByWrite, isVote)
 }
 
 // holdResponse appends message to held, or replaces the last element if message implies it.

@@ -21,6 +21,8 @@ type election struct {
 	leaderHeardAt int
 	// campaignAt is when a voter without a leader campaigns.
 	campaignAt int
+	// campaignedAt is when it last did.
+	campaignedAt int
 	// heardAt is when a leader last heard from each follower.
 	heardAt map[NodeID]int
 	// electedAt is when this replica became the leader.
@@ -37,9 +39,24 @@ func (r *replica) observeMessage(message *pb.Message) {
 	switch message.GetType() {
 	case pb.MsgApp, pb.MsgHeartbeat, pb.MsgSnap:
 		r.election.leaderHeardAt = r.node.tick
+	case pb.MsgPreVote:
+		if r.leader == 0 && !getCandidatePosition(message).IsBefore(r.log.getLast()) { // It gets this vote, so give it time to win.
+			r.election.campaignAt = max(r.election.campaignAt, r.node.tick+rankTicks+convertToTicks(r.node.health.roundTrip))
+		}
 	case pb.MsgAppResp, pb.MsgHeartbeatResp:
 		r.election.heardAt[message.GetFrom()] = r.node.tick
 	}
+}
+
+func getCandidatePosition(request *pb.Message) Position {
+	return Position{request.GetLogTerm(), request.GetIndex()}
+}
+
+// isOutranked breaks the tie between two equal pre-candidates, which would otherwise support each other and split the vote.
+func (r *replica) isOutranked(request *pb.Message) bool {
+	return r.role == raft.StatePreCandidate && request.GetType() == pb.MsgPreVote && request.GetFrom() > r.node.config.ID &&
+		request.GetTerm() == r.log.state.Term+1 && getCandidatePosition(request) == r.log.getLast() &&
+		r.node.tick-r.election.campaignedAt <= 1+convertToTicks(r.node.health.roundTrip)
 }
 
 func (r *replica) observeRoleChange(previousTerm uint64, previousRole raft.StateType) {
@@ -62,7 +79,7 @@ func (r *replica) observeRoleChange(previousTerm uint64, previousRole raft.State
 func (r *replica) scheduleFirstCampaign(delayTicks int) {
 	successors := r.listSuccessors(r.election.lastLeader)
 	rank := slices.Index(successors, r.node.config.ID)
-	if rank < 0 || r.node.isSlowerThanAny(successors) {
+	if rank < 0 || slices.ContainsFunc(successors, r.node.isSlowerThan) {
 		rank = len(successors)
 	}
 	r.election.campaignAt = r.node.tick + delayTicks + rank*rankTicks
@@ -103,11 +120,14 @@ func (r *replica) tickElection() {
 	case r.role == raft.StateLeader:
 		r.tickLeader()
 	case r.leader != 0:
-		if tick-r.election.leaderHeardAt > leaseTicks {
+		if tick-r.election.leaderHeardAt > leaseTicks+r.node.getRoundTripTicks() {
 			r.forgetLeader(electionTicks - leaseTicks - 1)
 		}
+	case r.isVoteUnsynced(): // The election that it belongs to has not had its chance yet.
+		r.election.campaignAt = max(r.election.campaignAt, tick+leaseTicks+convertToTicks(min(r.node.health.delay, maxDelay)))
 	case tick >= r.election.campaignAt && r.recovery.phase == phaseRecovered && r.log.membership.HasVoter(r.node.config.ID):
 		r.scheduleNextCampaign()
+		r.election.campaignedAt = tick
 		r.stepMessage(newLocalMessage(pb.MsgHup))
 	}
 }
@@ -143,9 +163,10 @@ func (r *replica) tickLeader() {
 	r.tickMembership()
 }
 
-func (n *Node) getResponseTicks() int {
-	return quorumTicks + 2*convertToTicks(min(n.health.roundTrip, maxDelay))
-}
+// getRoundTripTicks extends timeouts while even this node's best link is slow, as on an overloaded machine.
+func (n *Node) getRoundTripTicks() int { return 3 * convertToTicks(n.health.roundTrip) }
+
+func (n *Node) getResponseTicks() int { return quorumTicks + n.getRoundTripTicks() }
 
 // isResponsive reports whether a leader has recently heard from the member id.
 func (r *replica) isResponsive(id NodeID) bool {

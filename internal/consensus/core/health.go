@@ -138,7 +138,17 @@ func (n *Node) isSlowerThan(id NodeID) bool {
 	return isKnown && n.health.delay > 2*delay+slowMargin
 }
 
-func (n *Node) isSlowerThanAny(ids []NodeID) bool { return slices.ContainsFunc(ids, n.isSlowerThan) }
+// isSlowerThanQuorum reports whether the group could commit much faster without this node.
+// If it could not, a handover would only add an election.
+func (r *replica) isSlowerThanQuorum() bool {
+	fasterCount := 0
+	for _, id := range r.log.membership.Voters {
+		if r.node.isSlowerThan(id) {
+			fasterCount++
+		}
+	}
+	return fasterCount >= r.log.membership.getQuorumSize()
+}
 
 // Measurements are a node's gauges and counters.
 type Measurements struct {

@@ -11,6 +11,8 @@ const (
 	slowTicks = 2*heartbeatTicks + 1
 	// returnTicks is how long the preferred leader must be healthy before it gets the group back.
 	returnTicks = int(2 * time.Second / TickInterval)
+	// maxReturnDelay keeps a slow cluster from spending an election, of about four syncs, only to spread its leaders.
+	maxReturnDelay = 100 * time.Millisecond
 	// handoverTicks limits a handover, during which the group accepts no proposal.
 	handoverTicks = 6
 	// handoverRetryTicks is the delay after a handover that timed out.
@@ -30,7 +32,7 @@ type placement struct {
 func (r *replica) tickPlacement() {
 	n, p := r.node, &r.election.placement
 	p.commits[n.tick%len(p.commits)] = r.log.state.Commit
-	if p.successor != 0 && n.tick >= p.deadline && n.isSlowerThan(p.successor) {
+	if p.successor != 0 && n.tick >= p.deadline && r.isSlowerThanQuorum() {
 		r.stepDown() // The link is too poor even for a handover. The others can elect a leader without it.
 		return
 	} else if p.successor != 0 && n.tick >= p.deadline {
@@ -40,7 +42,7 @@ func (r *replica) tickPlacement() {
 	if p.successor != 0 || p.deadline != 0 && n.tick < p.deadline+handoverRetryTicks {
 		return
 	}
-	if p.slowTickCount++; !n.isSlowerThanAny(r.log.membership.Voters) {
+	if p.slowTickCount++; !r.isSlowerThanQuorum() {
 		p.slowTickCount = 0
 	}
 	if p.preferredTickCount++; !r.isPreferredLeaderHealthy() {
@@ -61,7 +63,7 @@ func (r *replica) tickPlacement() {
 func (r *replica) isPreferredLeaderHealthy() bool {
 	id := r.election.preferredLeader
 	delay, isKnown := r.node.getPeerDelay(id)
-	return isKnown && r.log.membership.HasVoter(id) && r.isResponsive(id) && delay <= (3*r.node.health.delay+slowMargin)/2
+	return isKnown && r.log.membership.HasVoter(id) && r.isResponsive(id) && delay <= min((3*r.node.health.delay+slowMargin)/2, maxReturnDelay)
 }
 
 // isReplicating reports whether the member id holds what was committed a moment ago.

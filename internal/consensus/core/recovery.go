@@ -249,7 +249,7 @@ func (r *replica) admitMessage(message *pb.Message) bool {
 	case pb.MsgVote, pb.MsgPreVote:
 		// Of two voters, neither can be elected without the other.
 		isAbstaining := r.log.state.IsIncomplete && len(c.voters) > 2 && !c.isOverridden
-		return c.phase == phaseRecovered || !isAbstaining && !(Position{message.GetLogTerm(), message.GetIndex()}).IsBefore(c.target)
+		return c.phase == phaseRecovered || !isAbstaining && !getCandidatePosition(message).IsBefore(c.target)
 	case pb.MsgTimeoutNow:
 		return c.phase == phaseRecovered
 	case pb.MsgReadIndex:

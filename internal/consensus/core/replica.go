@@ -111,7 +111,7 @@ func (r *replica) getRaw() *raft.RawNode {
 func (r *replica) stepMessage(message *pb.Message) { _ = r.getRaw().Step(message) }
 
 func (r *replica) receiveMessage(message *pb.Message) {
-	if r.admitMessage(message) {
+	if r.admitMessage(message) && !r.isOutranked(message) {
 		r.observeMessage(message)
 		r.stepMessage(message)
 		r.processReady()

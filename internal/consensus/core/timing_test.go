@@ -9,7 +9,7 @@ import (
 	"github.com/serinth-live/serinth/internal/consensus/core"
 )
 
-var trialCount = flag.Uint64("trials", 4, "number of seeds for each case of TestSingleFault")
+var trialCount = flag.Uint64("trials", 4, "number of seeds for each case of the timing tests")
 
 // startSteadyCluster returns three voters whose groups are led by their preferred leaders.
 func startSteadyCluster(seed uint64, groupCount int) *simulation {
@@ -26,7 +26,7 @@ func (s *simulation) hasPreferredLeaders() bool {
 // measureLongestStall returns the longest time, within duration, from a moment until a proposal made after it has committed.
 func (s *simulation) measureLongestStall(duration time.Duration) (longest time.Duration) {
 	for end := s.now + duration; s.now < end; s.runFor(10 * time.Millisecond) {
-		longest = max(longest, s.waitForCommit(0, 10*time.Second))
+		longest = max(longest, s.waitForCommit(0, time.Minute))
 	}
 	return longest
 }
@@ -92,11 +92,7 @@ func TestSingleFault(t *testing.T) {
 					s.runUntil("the preferred leaders lead again", 10*time.Second, s.hasPreferredLeaders)
 				})
 			}
-			slices.Sort(stalls)
-			worst := stalls[len(stalls)-1]
-			if t.Logf("longest stall: median %v, worst %v", stalls[len(stalls)/2], worst); worst > test.maxStallMS*time.Millisecond {
-				t.Errorf("commits stalled for %v, limit %d ms", worst, test.maxStallMS)
-			}
+			checkStalls(t, stalls, test.maxStallMS*time.Millisecond)
 		})
 	}
 }
@@ -168,4 +164,56 @@ func TestPacketCount(t *testing.T) {
 			t.Errorf("one second had %d packets and %d reads, expected at most 850 and 180", s.counts["packets"], s.counts["reads"])
 		}
 	})
+}
+
+// TestOverloadedMachines slows all three nodes at once, which leaves no better leader to move to.
+func TestOverloadedMachines(t *testing.T) {
+	slowDisks := func(s *simulation) {
+		for _, n := range s.nodes[1:] {
+			n.syncTime = 700 * time.Millisecond
+		}
+	}
+	for _, test := range []struct {
+		name     string
+		inject   func(s *simulation)
+		maxStall time.Duration
+	}{
+		{"slow disks", slowDisks, 2 * time.Second},
+		{"slow disks and a kill", func(s *simulation) {
+			slowDisks(s)
+			s.schedule(s.drawDuration(2*time.Second), func() { s.nodes[1].stopProcess(false) })
+		}, 6 * time.Second},
+		{"starved processes", func(s *simulation) {
+			for _, n := range s.nodes[1:] {
+				s.repeatAction(200*time.Millisecond, time.Minute, func() { n.pausedUntil = max(n.pausedUntil, s.now+s.drawDuration(300*time.Millisecond)) })
+			}
+		}, 4 * time.Second},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			var stalls []time.Duration
+			for seed := range *trialCount {
+				runScript(t, func() {
+					s := startSteadyCluster(seed, 3)
+					s.repeatAction(50*time.Millisecond, time.Minute, func() {
+						if group := core.GroupID(s.random.IntN(3)); s.findLeader(group) != nil {
+							s.findLeader(group).proposeValue(group, nil)
+						}
+					})
+					test.inject(s)
+					stalls = append(stalls, s.measureLongestStall(15*time.Second))
+				})
+			}
+			checkStalls(t, stalls, test.maxStall)
+		})
+	}
+}
+
+func checkStalls(t *testing.T, stalls []time.Duration, limit time.Duration) {
+	t.Helper()
+	slices.Sort(stalls)
+	worst := stalls[len(stalls)-1]
+	if t.Logf("longest stall: median %v, worst %v", stalls[len(stalls)/2], worst); worst > limit {
+		t.Errorf("commits stalled for %v, limit %v", worst, limit)
+	}
 }
