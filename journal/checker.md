@@ -38,3 +38,6 @@ overwrote the flag. The order check still fired, but the share was understated.
 **Found by the fault matrix.** 6,400 packets were booked as missing at healthy gateways. They were one partitioned gateway's own:
 its status stream reconnected seconds after the partition healed, and the whole backlog appeared between two polls that both lay
 outside the fault. A difference now counts only if no fault touched the gateway since the hub received the previous status.
+
+**Found in review.** Once the flash limiter existed, a frame that it held back carried the new revision, and go-to-light counted
+the cue as lit although the audience saw the old picture. A band now counts as lit only in the right colour and while nothing is held.

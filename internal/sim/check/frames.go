@@ -30,6 +30,8 @@ type colorSource interface {
 	getRevision(frame uint32) uint32
 	// getColors fills colors, by band, with frame as of revision. It returns false if revision is unknown.
 	getColors(revision, frame uint32, colors []radio.Color) bool
+	// isHeld reports whether the flash limiter shows an earlier picture in place of frame's newest revision.
+	isHeld(frame uint32) bool
 }
 
 type ineligibility struct {
@@ -47,7 +49,7 @@ type frameScorer struct {
 	sections    []int32 // by band, an index into result.Sections
 	missCounts  []int32 // by band
 	lastPlayed  []uint64
-	revisions   []uint32 // by band, the revision of its last play among the scored frames
+	revisions   []uint32 // by band, the revision that it last showed, in the right colour and not held back
 	pending     map[frameID][]Play
 	freeBuffers [][]Play
 	ineligible  []ineligibility
@@ -201,8 +203,8 @@ func (s *frameScorer) scoreColors(frame frameID, plays []Play, newestRevision ui
 	scratch := s.colors[s.result.NewestRevision]
 	clear(s.colors)
 	supersededByRevision := map[uint32]*supersededPlays{}
+	isHeld := source.isHeld(frame.number)
 	for index, play := range plays {
-		s.revisions[play.Band] = play.Revision
 		if index == 0 || play.Revision != plays[index-1].Revision {
 			var isCached bool
 			if colors, isCached = s.colors[play.Revision]; !isCached {
@@ -223,6 +225,8 @@ func (s *frameScorer) scoreColors(frame frameID, plays []Play, newestRevision ui
 		isCorrect := colors != nil && colors[play.Band] == play.Color
 		if !isCorrect {
 			s.result.WrongColors++
+		} else if !isHeld {
+			s.revisions[play.Band] = play.Revision
 		}
 		isCorrect = isCorrect && getPlayError(play, instant, referenceError) <= playTolerance
 		if superseded == nil {

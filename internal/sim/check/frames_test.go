@@ -16,7 +16,9 @@ const (
 )
 
 // testLog has colour 1 until its cue, and then colour 2.
-type testLog struct{}
+type testLog struct{ heldUntilFrame uint32 }
+
+func (l testLog) isHeld(frame uint32) bool { return frame >= testCueFrame && frame < l.heldUntilFrame }
 
 func (testLog) getRevision(frame uint32) uint32 {
 	if frame >= testCueFrame {
@@ -33,7 +35,7 @@ func (testLog) getColors(revision, _ uint32, colors []radio.Color) bool {
 }
 
 // scoreShow plays a 2 s show of 60 frames in which edit may change or, by returning false, omit each play.
-func scoreShow(ineligible []ineligibility, edit func(*Play) bool) *Summary {
+func scoreShow(log testLog, ineligible []ineligibility, edit func(*Play) bool) *Summary {
 	sections := make([]int32, testBandCount)
 	for band := range sections {
 		sections[band] = int32(band / 100)
@@ -42,7 +44,7 @@ func scoreShow(ineligible []ineligibility, edit func(*Play) bool) *Summary {
 	scorer.ineligible = ineligible
 	scorer.setShow(testStart-1, testStart+2*second-1)
 	for frame := uint32(3000); frame < 3060; frame++ {
-		revision := testLog{}.getRevision(frame)
+		revision := log.getRevision(frame)
 		for band := range int32(testBandCount) {
 			play := Play{band, radio.Color(1 + revision/testRevision), 1, frame, revision, int64(radio.GetPlayTime(frame))}
 			if edit(&play) {
@@ -52,7 +54,7 @@ func scoreShow(ineligible []ineligibility, edit func(*Play) bool) *Summary {
 	}
 	history := clockHistory{{epoch: 1, getVenueTime: func(reference int64) radio.VenueTime { return radio.VenueTime(reference) }}}
 	for isScoring := true; isScoring; {
-		isScoring = scorer.scoreNextFrame(history, testLog{}, math.MaxInt64, 0, 0)
+		isScoring = scorer.scoreNextFrame(history, log, math.MaxInt64, 0, 0)
 	}
 	scorer.checkStrayFrames(history, math.MaxInt64, math.MaxInt64, 0)
 
@@ -102,7 +104,7 @@ func TestFrameScores(t *testing.T) {
 		{"cue three frames late at ten seats", delayCue(10, testCueFrame+3), scores{30, 30, 0, 0, 200}},
 		{"cue 1 s after its acknowledgement", delayCue(testBandCount, testCueFrame+30), scores{2 * testBandCount, 2 * testBandCount, 0, 0, 1100}},
 	} {
-		s := scoreShow(nil, test.edit)
+		s := scoreShow(testLog{}, nil, test.edit)
 		actual := scores{
 			int64(math.Round((1 - s.Frames.OnTimeShare) * 60 * testBandCount)), s.Frames.Stale,
 			s.Promises[PlayWindow].Violations, s.Promises[FrameOrder].Violations, int64(math.Round(s.Cues.GoToLightMaxMS)),
@@ -115,17 +117,17 @@ func TestFrameScores(t *testing.T) {
 
 func TestWorstSectionSecondAndEligibility(t *testing.T) {
 	skipBand := func(play *Play) bool { return play.Band != 150 || play.Frame < 3030 }
-	if frames := scoreShow(nil, skipBand).Frames; frames.WorstSectionSecondShare != 0.99 || frames.WorstSection != "B" || frames.WorstSecond != 1 {
+	if frames := scoreShow(testLog{}, nil, skipBand).Frames; frames.WorstSectionSecondShare != 0.99 || frames.WorstSection != "B" || frames.WorstSecond != 1 {
 		t.Errorf("eligible band: %+v", frames)
 	}
-	frames := scoreShow([]ineligibility{{150, testStart + second, testStart + 3*second}}, skipBand).Frames
+	frames := scoreShow(testLog{}, []ineligibility{{150, testStart + second, testStart + 3*second}}, skipBand).Frames
 	if frames.OnTimeShare != 1 || frames.OnTimeShareUnexcluded != 0.9975 {
 		t.Errorf("ineligible band: %+v", frames)
 	}
 }
 
 func TestSpreadEnclosesEarlyAndLateBands(t *testing.T) {
-	spread := scoreShow(nil, func(play *Play) bool {
+	spread := scoreShow(testLog{}, nil, func(play *Play) bool {
 		play.At += int64(play.Band%3-1) * int64(2*time.Millisecond)
 		return true
 	}).Frames.SpreadMS
@@ -143,5 +145,12 @@ func TestNextFrameFollowsANewEpoch(t *testing.T) {
 		if next, _ := history.getNextFrame(frameID{1, 270}, instant); next != expected {
 			t.Errorf("at %d: next frame is %v, expected %v", instant, next, expected)
 		}
+	}
+}
+
+func TestCueIsNotLitWhileTheFlashLimiterHolds(t *testing.T) {
+	s := scoreShow(testLog{heldUntilFrame: testCueFrame + 6}, nil, editOnePlay(func(*Play) {}))
+	if math.Round(s.Cues.GoToLightMaxMS) != 300 || s.Frames.OnTimeShare != 1 {
+		t.Errorf("got %+v and %+v, expected 300 ms and no miss", s.Cues, s.Frames)
 	}
 }

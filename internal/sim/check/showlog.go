@@ -99,6 +99,11 @@ func (l *showLog) discardBefore(frame uint32) {
 
 func (l *showLog) getRevision(frame uint32) uint32 { return l.timeline.GetRevision(frame) }
 
+func (l *showLog) isHeld(frame uint32) bool {
+	scene, err := l.renderer.Prepare(&l.timeline, frame)
+	return err == nil && scene.IsLimited()
+}
+
 func (l *showLog) getColors(revision, frame uint32, colors []radio.Color) bool {
 	timeline := l.timeline.AsOf(revision)
 	if timeline.GetRevision(frame) != revision {
