@@ -20,8 +20,8 @@ import (
 // and runs them in a second one at the other end of a veth pair.
 const (
 	namespaceVariable = "SERINTH_TEST_NAMESPACE"
-	hubAddress        = "10.77.0.1"
-	deskAddress       = "10.77.0.2"
+	hubAddress        = "192.0.2.1"
+	deskAddress       = "192.0.2.2"
 	nobodyID          = 65534
 )
 
@@ -130,7 +130,7 @@ func (d deskNamespace) waitForOLAOutput(cluster *simtest.Cluster, deviceName str
 			if _, err := d.run("ola_patch", "--device", device, "--port", strconv.Itoa(port), "--universe", universe); err != nil {
 				return err
 			}
-			if _, err := d.run("ola_streaming_client", "--universe", universe, "--dmx", strings.ReplaceAll(strings.Trim(fmt.Sprint(levels), "[]"), " ", ",")); err != nil {
+			if _, err := d.run("ola_streaming_client", "--universe", universe, "--dmx", strings.ReplaceAll(strings.Trim(fmt.Sprintf("%d", levels), "[]"), " ", ",")); err != nil {
 				return err
 			}
 		}
@@ -177,7 +177,7 @@ func TestThirdPartySenders(t *testing.T) {
 	stop = desk.startOLA()
 	desk.waitForOLAOutput(cluster, "ArtNet", 0, newPattern(3))
 	stop()
-	startProcess(t, desk.newCommand("node", "testdata/send.cjs", "artnet", "10.77.0.255", simtest.WriteFile(t, "artnet", string(newPattern(4)))))
+	startProcess(t, desk.newCommand("node", "testdata/send.cjs", "artnet", "192.0.2.255", simtest.WriteFile(t, "artnet", string(newPattern(4)))))
 	waitForPixels(t, cluster, newPattern(4))
 
 	sendOSC(func(ctx context.Context) error { return checkPixels(ctx, cluster, newSolidPattern(0, 0, 0)) }, "/serinth/blackout", "T")
@@ -189,7 +189,7 @@ func TestThirdPartySenders(t *testing.T) {
 	} {
 		sendOSC(func(ctx context.Context) error {
 			standing, err := cluster.API.GetContest(ctx, client.LatestContest, 1)
-			if err == nil && (standing.Name != "Encore" || !slices.Contains(step.states, string(standing.State))) {
+			if err == nil && (standing.Name != "Encore" || !slices.Contains(step.states, standing.State)) {
 				err = fmt.Errorf("contest is %+v, expected Encore in one of the states %v", standing.Contest, step.states)
 			}
 			return err

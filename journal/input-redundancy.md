@@ -16,6 +16,9 @@ Then two hubs sample it, and two hubs hear each GO, in protocols that carry no m
 "Unless it is missing" was not enough. If only the primary loses the source, it relays a frozen picture on time for the 2.5 s that sACN takes to call that a loss. So a picture carries the age of
 its data, and a hub that is 50 ms staler than the other is passed over. A picture that misses its frame serves the next, so a lone input hub on a slow link gives a late picture instead of none.
 
+Rereading the code showed the opposite case. A primary that has just restarted has the freshest data and a nearly black canvas, since an idle desk repeats each universe only every second.
+A picture is now marked partial for one source timeout after a start or a stall, and loses to a complete one.
+
 Hubs can still disagree about one frame while a link is failing. With the erasure code, a band would then decode a colour that neither had. The hash in each tile's header prevents that.
 
 Hold and fade are computed by every hub from the time of loss in the last picture, so they also work when both input hubs are gone.

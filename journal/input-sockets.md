@@ -24,7 +24,7 @@ Eight unread bursts (2,920 datagrams) arrive whole in the unit test. At the aren
 
 ## What failed
 
-Broadcast goes to every socket of the group, so each needs a filter. My first one passed unicast by its packet type and split the rest by universe. The test got every datagram twenty times:
+Broadcast goes to every socket of the group, so each needs a filter. My first one passed unicast by its packet type and split the rest by universe. Every socket still kept a copy:
 the loopback device labels broadcasts as addressed to the host. Now one key byte steers both, and packet types play no part.
 
-I first asked for 4 MiB a socket. The development machine grants that, so the arena ran on one socket and never exercised the code that stock machines need. Every socket now asks for the stock size.
+I first asked for 4 MiB a socket. The development machine grants that, so the arena would have run on one socket and never exercised the code that stock machines need. Every socket now asks for the stock size.

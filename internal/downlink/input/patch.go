@@ -47,7 +47,7 @@ type patch struct {
 }
 
 func newPatch(input client.Input, v *venue.Venue) (*patch, error) {
-	if err := errors.Join(checkChoice("protocol", input.Protocol, protocolSACN, protocolArtNet, protocolDDP, protocolOSC), checkFieldsApply(input)); err != nil {
+	if err := cmp.Or(checkChoice("protocol", input.Protocol, protocolSACN, protocolArtNet, protocolDDP, protocolOSC), checkFieldsApply(input)); err != nil {
 		return nil, err
 	}
 	p := &patch{Input: input}

@@ -17,12 +17,12 @@ import (
 //
 // A change waits up to one frame for its sample, so input-to-light is 112 to 145 ms.
 const (
-	sampleLead    = 112 * time.Millisecond
-	relayTimeout  = 20 * time.Millisecond
-	pictureHeader = 29
+	sampleLead        = 112 * time.Millisecond
+	relayTimeout      = 20 * time.Millisecond
+	pictureHeaderSize = 30
 )
 
-var errMalformedPicture = errors.New("relayed picture is shorter than its header, or repeats pixels that were never sent")
+var errMalformedPicture = errors.New("relayed picture has an invalid header, or repeats pixels that were never sent")
 
 func getSampleTime(frame uint32) radio.VenueTime { return radio.GetPlayTime(frame).Add(-sampleLead) }
 
@@ -35,6 +35,8 @@ type picture struct {
 	// input is an index into the settings' inputs.
 	input              uint8
 	receivedAt, lostAt radio.VenueTime
+	// isPartial says that the hub has not listened for long enough to be sure of every pixel.
+	isPartial bool
 	// pixels is the input's canvas. Pictures without a change share it.
 	pixels []byte
 }
@@ -56,18 +58,22 @@ func hasSamePixels(a, b *picture) bool {
 
 // appendHeader appends everything but the pixels, little-endian:
 //
-//	0 epoch | 4 frame | 8 port version | 12 input | 13 received at | 21 lost at
+//	0 epoch | 4 frame | 8 port version | 12 input | 13 received at | 21 lost at | 29 partial
 func (p *picture) appendHeader(dst []byte) []byte {
 	dst = binary.LittleEndian.AppendUint32(dst, p.epoch)
 	dst = binary.LittleEndian.AppendUint32(dst, p.frame)
 	dst = binary.LittleEndian.AppendUint32(dst, p.portVersion)
 	dst = binary.LittleEndian.AppendUint64(append(dst, p.input), uint64(p.receivedAt))
-	return binary.LittleEndian.AppendUint64(dst, uint64(p.lostAt))
+	dst = binary.LittleEndian.AppendUint64(dst, uint64(p.lostAt))
+	if p.isPartial {
+		return append(dst, 1)
+	}
+	return append(dst, 0)
 }
 
 // parsePicture copies a header and its pixels. A header alone repeats the pixels of previous.
 func parsePicture(message []byte, previous *picture) (*picture, error) {
-	if len(message) < pictureHeader || len(message) == pictureHeader && previous == nil {
+	if len(message) < pictureHeaderSize || message[29] > 1 || len(message) == pictureHeaderSize && previous == nil {
 		return nil, errMalformedPicture
 	}
 	p := &picture{
@@ -77,9 +83,10 @@ func parsePicture(message []byte, previous *picture) (*picture, error) {
 		input:       message[12],
 		receivedAt:  radio.VenueTime(binary.LittleEndian.Uint64(message[13:])),
 		lostAt:      radio.VenueTime(binary.LittleEndian.Uint64(message[21:])),
-		pixels:      append([]byte(nil), message[pictureHeader:]...),
+		isPartial:   message[29] == 1,
+		pixels:      append([]byte(nil), message[pictureHeaderSize:]...),
 	}
-	if len(message) == pictureHeader {
+	if len(message) == pictureHeaderSize {
 		p.pixels = previous.pixels
 	}
 	return p, nil

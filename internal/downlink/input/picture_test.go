@@ -62,6 +62,24 @@ func TestFrameSelection(t *testing.T) {
 	}
 }
 
+func TestReturningHubDoesNotShowItsPartialCanvas(t *testing.T) {
+	for partialRank := range inputHubCount {
+		var chosen []byte
+		selector := frameSelector{nextFrame: firstFrame, publish: func(_ uint32, p *picture) { chosen = append(chosen, p.pixels[0]) }}
+		for index := range uint32(5) {
+			partial := newPicture(partialRank, firstFrame+index, 0)
+			partial.isPartial = true
+			if selector.add(partialRank, partial); index < 2 { // Then the other hub, whose source is idle, fails.
+				selector.add(1-partialRank, newPicture(1-partialRank, firstFrame+index, 500*time.Millisecond))
+			}
+			selector.chooseThrough(firstFrame + index)
+		}
+		if complete, partial := byte(1-partialRank), byte(partialRank); !bytes.Equal(chosen, []byte{complete, complete, complete, complete, partial}) {
+			t.Errorf("with hub %d partial, the chosen hubs are %v", partialRank, chosen)
+		}
+	}
+}
+
 // xLights issue 5293: 1,200 frames at 25 ms must last 30 s. The same holds for any other rate.
 func TestSourceIsResampledByTime(t *testing.T) {
 	for _, rate := range []time.Duration{10, 25, 40, 44, 60} {

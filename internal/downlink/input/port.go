@@ -101,14 +101,14 @@ func (p *port) poll(reading venueclock.Reading, now time.Time, cutoff radio.Venu
 	}
 	if !reading.IsSynchronized {
 		p.traffic.outcomes[outcomeUnsynchronized] += uint64(len(datagrams))
-		p.fixture.reset()
+		p.recordGap(cutoff)
 		return
 	}
 	for _, datagram := range datagrams {
 		p.handleDatagram(min(reading.Time.Add(datagram.ReceivedAt.Sub(now)), cutoff), datagram)
 	}
 	if len(datagrams) > 0 && now.Sub(datagrams[0].ReceivedAt) > stallThreshold {
-		p.fixture.reset()
+		p.recordGap(cutoff)
 	}
 	p.advance(cutoff)
 	if p.syncAddress != 0 && p.isMulticast() && p.err == nil {

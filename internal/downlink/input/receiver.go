@@ -40,6 +40,16 @@ type canvas struct {
 	isChanged bool
 	// receivedAt is when pixels last arrived, or 0. Without more, the source is lost at lostAt.
 	receivedAt, lostAt radio.VenueTime
+	// Until completeAt some pixels may be missing, because an idle source repeats them only rarely.
+	completeAt radio.VenueTime
+}
+
+// recordArrival notes pixels from a source that repeats all of them within timeout.
+func (c *canvas) recordArrival(now radio.VenueTime, timeout time.Duration) {
+	if now > c.lostAt {
+		c.completeAt = now.Add(timeout)
+	}
+	c.receivedAt, c.lostAt = now, now.Add(timeout)
 }
 
 func (c *canvas) write(offset int, data []byte) {
@@ -161,7 +171,7 @@ func (r *receiver) handleDMX(now radio.VenueTime, source *sourceTraffic, packet 
 	source.LostPacketCount += uint64(lostCount)
 	switch {
 	case hasPixels && result == outcomeAccepted && packet.startCode == protocol.StartCodeLevels:
-		r.canvas.receivedAt, r.canvas.lostAt = now, now.Add(r.merger.rules.lossTimeout)
+		r.canvas.recordArrival(now, r.merger.rules.lossTimeout)
 	case hasPixels && result == outcomeTerminated && !r.hasPixelSource():
 		r.canvas.lostAt = min(r.canvas.lostAt, now)
 	}
@@ -205,7 +215,7 @@ func (r *receiver) handleDDP(now radio.VenueTime, datagram udpgroup.Datagram) (o
 	case r.ddp.address != datagram.Source.Addr():
 		return outcomeTooManySources, nil
 	}
-	r.canvas.receivedAt, r.canvas.lostAt = now, now.Add(ddpTimeout)
+	r.canvas.recordArrival(now, ddpTimeout)
 	offset := int(min(int64(packet.Offset), int64(len(r.canvas.pixels))))
 	if r.ddp.held == nil {
 		r.canvas.write(offset, packet.Data)
@@ -216,6 +226,12 @@ func (r *receiver) handleDDP(now radio.VenueTime, datagram udpgroup.Datagram) (o
 		r.canvas.write(0, r.ddp.held)
 	}
 	return outcomeAccepted, nil
+}
+
+// recordGap notes that datagrams may have been discarded before now.
+func (r *receiver) recordGap(now radio.VenueTime) {
+	r.fixture.reset()
+	r.canvas.completeAt = now.Add(r.merger.rules.lossTimeout)
 }
 
 // advance applies the timeouts up to now.

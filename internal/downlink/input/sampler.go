@@ -38,7 +38,7 @@ func (s *sampler) sample(frame uint32, canvases []*canvas, seatMaps []seatMap, a
 		s.seatColors[chosen] = seatMaps[chosen].mapCanvas(s.snapshots[chosen])
 	}
 	c.isChanged = false
-	p := &picture{frame: frame, input: uint8(chosen), receivedAt: c.receivedAt, lostAt: c.lostAt, pixels: s.snapshots[chosen]}
+	p := &picture{frame: frame, input: uint8(chosen), receivedAt: c.receivedAt, lostAt: c.lostAt, isPartial: now < c.completeAt, pixels: s.snapshots[chosen]}
 	if admit(frame, s.seatColors[chosen]) {
 		s.admitted = p
 	} else if s.admitted != nil {

@@ -6,7 +6,8 @@ const (
 	// stalenessMargin is how much older its data must be for an input hub to be passed over. It exceeds the
 	// period of a source at 25 frames a second, so hubs that both receive it do not alternate.
 	stalenessMargin = 50 * time.Millisecond
-	// maxGapFrameCount bounds the frames that are chosen at once after a pause.
+	// maxGapFrameCount bounds the frames that are chosen at once after a pause, and those by which a
+	// hub may lag and still count as running.
 	maxGapFrameCount = 3
 )
 
@@ -31,7 +32,8 @@ func (s *frameSelector) add(rank int, p *picture) {
 	if primary == nil || primary.frame != p.frame {
 		return
 	}
-	if getSampleTime(p.frame).Sub(primary.receivedAt) <= stalenessMargin || standby != nil && standby.frame == p.frame {
+	isGood := !primary.isPartial && getSampleTime(p.frame).Sub(primary.receivedAt) <= stalenessMargin
+	if isGood || standby != nil && standby.frame == p.frame {
 		s.chooseThrough(p.frame)
 	}
 }
@@ -52,12 +54,22 @@ func (s *frameSelector) choose(frame uint32) *picture {
 	if other == nil {
 		return preferred
 	}
-	isOtherBetter := other.receivedAt.Sub(preferred.receivedAt) > stalenessMargin
-	if now := getSampleTime(frame); other.input != preferred.input {
-		isOtherBetter = other.lostAt > now && (preferred.lostAt <= now || other.input < preferred.input && other.frame == preferred.frame)
-	}
-	if isOtherBetter {
+	if isBetter(other, preferred, frame) {
 		return other
 	}
 	return preferred
+}
+
+func isBetter(other, preferred *picture, frame uint32) bool {
+	now := getSampleTime(frame)
+	isOtherCurrent := other.lostAt > now && other.frame+maxGapFrameCount > frame
+	switch {
+	case preferred.isPartial && !other.isPartial && isOtherCurrent:
+		return true // A hub that has just returned must not blank the universes that it has not received yet.
+	case other.input != preferred.input:
+		return isOtherCurrent && (preferred.lostAt <= now || other.input < preferred.input && !other.isPartial)
+	case other.isPartial && !preferred.isPartial && preferred.lostAt > now && preferred.frame == frame:
+		return false
+	}
+	return other.receivedAt.Sub(preferred.receivedAt) > stalenessMargin
 }
