@@ -50,7 +50,14 @@ func TestAcknowledgedReportsSurviveALostDiskAndARestartOfAll(t *testing.T) {
 	startWorker(t, gateway.Run)
 
 	for round, disturb := range []func(){
-		func() { start(0); start(1); start(2) },
+		func() {
+			start(0)
+			start(1)
+			start(2)
+			if err := client.SetBindings(t.Context(), totals.Bindings{Version: 1}); err != nil {
+				t.Fatal(err)
+			}
+		},
 		func() { stops[0]() },
 		func() {
 			stops[1]()

@@ -49,6 +49,7 @@ func runServices(ctx context.Context, env *platform.Environment, endpoint *trans
 		return err
 	}
 	server := ingest.NewServer(env, endpoint, replicas)
+	ingest.ServeRelay(endpoint, follower.GetView)
 	totals.Serve(endpoint, replicas)
 	membership.Serve(endpoint, replicas.Host.GetGroups)
 	group.Go(func() error { return replicas.Run(ctx) })

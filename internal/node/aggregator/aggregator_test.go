@@ -3,12 +3,14 @@ package aggregator
 import (
 	"context"
 	"errors"
+	"net"
 	"os"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/serinth-live/serinth/internal/config"
+	"github.com/serinth-live/serinth/internal/platform"
 	"github.com/serinth-live/serinth/internal/transport"
 	"github.com/serinth-live/serinth/internal/transport/transporttest"
 	"github.com/serinth-live/serinth/internal/uplink/dedup"
@@ -126,6 +128,32 @@ func TestHubReadsSectionsLeadersBandsAndRefusals(t *testing.T) {
 	err := f.client.ExportBands(ctx, 0, []string{"A"}, func(bands []totals.Band) error { exported = append(exported, bands...); return nil })
 	if err != nil || len(exported) != 2 || !slices.Contains(exported, expectedBand) {
 		t.Errorf("export of section A is %+v, %v", exported, err)
+	}
+}
+
+// partialNetwork reaches only one address.
+type partialNetwork struct {
+	platform.Network
+	reachable string
+}
+
+func (n partialNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	if address != n.reachable {
+		return nil, errors.New("no route to host")
+	}
+	return n.Network.Dial(ctx, address)
+}
+
+func TestGatewayThatReachesOneAggregatorDeliversThroughIt(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 3)
+	env := f.NewEnvironment("gateway/0")
+	env.Network = partialNetwork{env.Network, f.Aggregators[1].Address}
+	gateway := f.startGatewayIn(env)
+	gateway.Add(f.encodeRound(100, 1))
+	f.waitUntilDrained(gateway)
+	if reports := f.readTotals().Reports; reports != 100 {
+		t.Errorf("totals have %d reports, expected 100", reports)
 	}
 }
 

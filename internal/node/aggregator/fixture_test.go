@@ -8,6 +8,7 @@ import (
 
 	"github.com/serinth-live/serinth/internal/config"
 	"github.com/serinth-live/serinth/internal/control"
+	"github.com/serinth-live/serinth/internal/platform"
 	"github.com/serinth-live/serinth/internal/transport/transporttest"
 	"github.com/serinth-live/serinth/internal/uplink/dedup"
 	"github.com/serinth-live/serinth/internal/uplink/forward"
@@ -33,6 +34,7 @@ func newFixture(t *testing.T, aggregatorCount int) *fixture {
 	env := f.NewEnvironment(f.Hubs[0].Name)
 	endpoint, _ := transporttest.StartEndpoint(t, env)
 	f.client = totals.NewClient(endpoint, control.NewFollower(env, endpoint).GetView)
+	f.waitUntil("the shards have bindings", func() bool { return f.client.SetBindings(t.Context(), totals.Bindings{Version: 1}) == nil })
 	return f
 }
 
@@ -56,7 +58,10 @@ func (f *fixture) startAggregator(index int) {
 }
 
 func (f *fixture) startGateway(index int) *forward.Forwarder {
-	env := f.NewEnvironment(config.NewName(config.RoleGateway, index))
+	return f.startGatewayIn(f.NewEnvironment(config.NewName(config.RoleGateway, index)))
+}
+
+func (f *fixture) startGatewayIn(env *platform.Environment) *forward.Forwarder {
 	endpoint, _ := transporttest.StartEndpoint(f.t, env)
 	forwarder := forward.New(env, endpoint, control.NewFollower(env, endpoint), forward.Options{FlushInterval: 10 * time.Millisecond})
 	f.startWorker(forwarder.Run)

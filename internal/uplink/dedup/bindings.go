@@ -36,6 +36,9 @@ func (b *Bindings) Validate() error {
 	return nil
 }
 
+// HasBindings reports whether the shard has applied any version of the bindings, even an empty one.
+func (s *State) HasBindings() bool { return s.bindingsVersion > 0 }
+
 func (s *State) applyBindings(bindings *Bindings) error {
 	if err := bindings.Validate(); err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/serinth-live/serinth/internal/config"
 	"github.com/serinth-live/serinth/internal/transport"
 	"github.com/serinth-live/serinth/internal/uplink/ingest"
 )
@@ -14,7 +15,10 @@ import (
 // firstRoutesTimeout covers one round trip on a link with seconds of delay.
 const firstRoutesTimeout = 10 * time.Second
 
-var errStalled = errors.New("aggregator does not answer")
+var (
+	errStalled  = errors.New("aggregator does not answer")
+	errReplaced = errors.New("a newer stream reaches the same aggregator")
+)
 
 // connection is the shell's handle on the goroutines of one link.
 type connection struct {
@@ -29,8 +33,8 @@ func (c *connection) wakeWriter() {
 	}
 }
 
-// runConnection serves one stream to an aggregator until it fails.
-func (f *Forwarder) runConnection(ctx context.Context, conn *transport.Conn) error {
+// runConnection serves one stream to aggregator, direct or relayed, until it fails.
+func (f *Forwarder) runConnection(ctx context.Context, conn *transport.Conn, aggregator config.Name) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	context.AfterFunc(ctx, func() { conn.Close() })
@@ -44,7 +48,12 @@ func (f *Forwarder) runConnection(ctx context.Context, conn *transport.Conn) err
 	}
 	handle := &connection{close: cancel, hasOutbox: make(chan struct{}, 1)}
 	f.mutex.Lock()
-	link := f.router.addLink(conn.Peer().Index(), time.Since(dialedAt))
+	link := f.router.addLink(aggregator.Index(), time.Since(dialedAt))
+	for previous, replaced := range f.connections {
+		if previous.aggregatorIndex == link.aggregatorIndex {
+			replaced.close(errReplaced)
+		}
+	}
 	f.connections[link] = handle
 	f.mutex.Unlock()
 

@@ -15,9 +15,6 @@ import (
 	"github.com/serinth-live/serinth/radio"
 )
 
-// DefaultFlushInterval is how often a gateway sends its copies. It trades lag against the aggregators' CPU time.
-const DefaultFlushInterval = 50 * time.Millisecond
-
 // Views supplies the cluster's membership and event. A [control.Follower] implements it.
 type Views interface {
 	GetView() *control.View
@@ -30,7 +27,7 @@ type Options struct {
 	// GetVenueTime aligns the flushes of all gateways, so that each interval needs only one commit.
 	// Correctness does not depend on its values.
 	GetVenueTime func() radio.VenueTime
-	// FlushInterval defaults to DefaultFlushInterval.
+	// FlushInterval defaults to 50 ms for three aggregators, rising to 200 ms for twelve.
 	FlushInterval time.Duration
 }
 
@@ -50,7 +47,6 @@ type Forwarder struct {
 
 // New returns a forwarder for the gateway of env. It queues copies from now on, and sends them while Run runs.
 func New(env *platform.Environment, endpoint *transport.Endpoint, views Views, options Options) *Forwarder {
-	options.FlushInterval = cmp.Or(options.FlushInterval, DefaultFlushInterval)
 	if options.GetVenueTime == nil {
 		options.GetVenueTime = func() radio.VenueTime { return radio.VenueTime(env.Clock.Now()) }
 	}
@@ -119,7 +115,8 @@ func (f *Forwarder) Run(ctx context.Context) error {
 			if streams[aggregator] == nil {
 				streamCtx, cancel := context.WithCancel(ctx)
 				streams[aggregator] = cancel
-				workers.Go(func() { f.endpoint.Maintain(streamCtx, aggregator, ingest.Service, f.runConnection) })
+				workers.Go(func() { f.maintainConnection(streamCtx, aggregator) })
+				workers.Go(func() { f.maintainRelay(streamCtx, aggregator.Name) })
 			}
 		}
 		select {
@@ -130,6 +127,18 @@ func (f *Forwarder) Run(ctx context.Context) error {
 	}
 }
 
+func (f *Forwarder) maintainConnection(ctx context.Context, aggregator config.Member) {
+	f.endpoint.Maintain(ctx, aggregator, ingest.Service, func(ctx context.Context, conn *transport.Conn) error {
+		return f.runConnection(ctx, conn, aggregator.Name)
+	})
+}
+
+// getDefaultFlushInterval keeps a gateway at 60 packets a second, since packets and not copies set the aggregators'
+// CPU time. The upper limit keeps the lag under a second through a failover. See journal/flush-interval.md.
+func getDefaultFlushInterval(aggregatorCount int) time.Duration {
+	return min(max(time.Duration(aggregatorCount)*time.Second/60, 50*time.Millisecond), 200*time.Millisecond)
+}
+
 func (f *Forwarder) runFlushes(ctx context.Context) {
 	timer := time.NewTimer(0)
 	for {
@@ -138,7 +147,8 @@ func (f *Forwarder) runFlushes(ctx context.Context) {
 			return
 		case <-timer.C:
 			f.flush(false)
-			timer.Reset(getFlushDelay(f.options.GetVenueTime(), f.options.FlushInterval))
+			interval := cmp.Or(f.options.FlushInterval, getDefaultFlushInterval(len(f.views.GetView().Aggregators)))
+			timer.Reset(getFlushDelay(f.options.GetVenueTime(), interval))
 		}
 	}
 }

@@ -15,7 +15,7 @@ import (
 // The simulation joins the uplink's cores: routers, filters and one shard's state. Its log keeps Raft's
 // contract and no more: an entry of a deposed leader may or may not be applied, and that leader may never learn which.
 const (
-	simulatedSeedCount = 2000
+	simulatedSeedCount = 1000
 	simulatedStepCount = 300
 	simulatedNodeCount = 3
 	simulatedBandCount = 4

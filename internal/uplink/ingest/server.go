@@ -20,7 +20,7 @@ import (
 
 const (
 	// creditBudget is the credit of all gateways together. A waiting copy takes 5 bytes.
-	creditBudget = 1 << 20
+	creditBudget = 1 << 23
 	// maxCredit keeps one gateway from filling a shard's filter.
 	maxCredit = dedup.MaxPendingCount / 2
 	// reviewInterval is the longest that an acknowledgement waits to be written. It also bounds
@@ -40,6 +40,8 @@ type Server struct {
 
 	mutex    sync.Mutex
 	sessions map[config.Name]*session
+	// isBound caches hasBindings, which never becomes false again.
+	isBound []bool
 }
 
 type metrics struct {
@@ -69,9 +71,11 @@ func newMetrics(registry prometheus.Registerer) metrics {
 // NewServer registers the ingest services on endpoint. They need Run.
 func NewServer(env *platform.Environment, endpoint *transport.Endpoint, replicas replica.Shards) *Server {
 	s := &Server{env: env, replicas: replicas, metrics: newMetrics(env.Metrics), sessions: map[config.Name]*session{}}
+	s.isBound = make([]bool, replicas.GetShardCount())
 	s.committer = newCommitter(env.Config, replicas, &s.metrics)
 	gateways := []config.Role{config.RoleGateway}
-	endpoint.HandleStream(Service, gateways, s.serveGateway)
+	endpoint.HandleStream(Service, gateways, func(ctx context.Context, conn *transport.Conn) error { return s.serveGateway(ctx, conn, conn.Peer()) })
+	endpoint.HandleStream(relayedService, []config.Role{config.RoleAggregator}, s.serveRelayed)
 	transport.HandleCall(endpoint, LossCountersMethod, gateways, s.storeLossCounters)
 	return s
 }
@@ -109,7 +113,7 @@ func (s *Server) updateRoutes() {
 	// Credit is a power of two, so that few connections cause an announcement to all.
 	routes := Routes{Credit: min(max(creditBudget>>bits.Len(uint(len(s.sessions))), MaxBatchSize), maxCredit)}
 	for shard := range s.replicas.GetShardCount() {
-		if status := s.replicas.GetStatus(shard); status.IsLeader {
+		if status := s.replicas.GetStatus(shard); status.IsLeader && s.hasBindings(shard) {
 			routes.LedShards = append(routes.LedShards, LedShard{shard, status.Term})
 		}
 	}
@@ -119,6 +123,15 @@ func (s *Server) updateRoutes() {
 			session.requestRoutes()
 		}
 	}
+}
+
+// hasBindings keeps a new cluster's first reports at the gateways until the shard knows their sections.
+// Bands can hear a new venue's beacons before then, and a shake never leaves the section that it was counted in.
+func (s *Server) hasBindings(shard int) bool {
+	if !s.isBound[shard] {
+		_ = s.replicas.ReadLocal(shard, func(state *dedup.State) { s.isBound[shard] = state.HasBindings() }) // After an error it stays false.
+	}
+	return s.isBound[shard]
 }
 
 // addSession ends any earlier session of the gateway, so that more connections do not give more credit.

@@ -25,6 +25,8 @@ type fixture struct {
 	status    *control.Value[consensus.Status]
 	proposals chan consensus.Proposal
 	state     *dedup.State
+	// readable is the state that the server sees.
+	readable *control.Value[*dedup.State]
 }
 
 func (f *fixture) GetShardCount() int                      { return 1 }
@@ -33,9 +35,26 @@ func (f *fixture) GetStatus(int) consensus.Status          { return f.status.Get
 func (f *fixture) StatusChanged() <-chan struct{}          { return nil }
 func (f *fixture) Propose(proposals ...consensus.Proposal) { f.proposals <- proposals[0] }
 
+func (f *fixture) ReadLocal(_ int, read func(*dedup.State)) error {
+	read(f.readable.Get())
+	return nil
+}
+
+func (f *fixture) setBindings() {
+	state := dedup.NewState()
+	entry, err := dedup.EncodeCommand(0, dedup.Command{Bindings: &dedup.Bindings{Version: 1}})
+	if err == nil {
+		_, err = state.Apply(entry)
+	}
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	f.readable.Set(state)
+}
+
 func newFixture(t *testing.T, isLeader bool) *fixture {
 	f := &fixture{
-		t: t, cluster: transporttest.NewCluster(t, 1, 1), state: dedup.NewState(),
+		t: t, cluster: transporttest.NewCluster(t, 1, 1), state: dedup.NewState(), readable: control.NewValue(dedup.NewState()),
 		status: control.NewValue(consensus.Status{Term: 1, IsLeader: isLeader}), proposals: make(chan consensus.Proposal, 1),
 	}
 	env := f.cluster.NewEnvironment(f.cluster.Aggregators[0].Name)
@@ -142,11 +161,24 @@ func TestLostLeadershipAcknowledgesNoWaitingCopy(t *testing.T) {
 	gateway.expectAnswer(2, dedup.VerdictAcknowledged)
 }
 
+func TestShardHasNoRouteUntilItHasBindings(t *testing.T) {
+	f := newFixture(t, true)
+	gateway := f.connectGateway(0)
+	if len(gateway.routes.LedShards) > 0 {
+		t.Errorf("routes are %+v before the bindings", gateway.routes)
+	}
+	f.setBindings()
+	for len(gateway.routes.LedShards) == 0 {
+		gateway.receiveMessage()
+	}
+}
+
 func TestNewLeaderIsAnnouncedEvenWithoutANotification(t *testing.T) {
 	f := newFixture(t, false)
 	gateway := f.connectGateway(0)
 	gateway.sendCopies(1, 7, 1)
 	gateway.expectAnswer(1, dedup.VerdictNotLeader)
+	f.setBindings()
 	f.status.Set(consensus.Status{Term: 2, IsLeader: true})
 	for !slices.Equal(gateway.routes.LedShards, []LedShard{{Shard: 0, Term: 2}}) {
 		gateway.receiveMessage()

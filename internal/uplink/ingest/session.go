@@ -7,9 +7,9 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/serinth-live/serinth/internal/config"
 	"github.com/serinth-live/serinth/internal/transport"
 	"github.com/serinth-live/serinth/internal/uplink/dedup"
-	"github.com/serinth-live/serinth/radio"
 )
 
 // request is a batch from its arrival until its verdicts are written.
@@ -37,11 +37,11 @@ type session struct {
 	answered []*request
 }
 
-func (s *Server) serveGateway(ctx context.Context, conn *transport.Conn) error {
-	conn.SetMaxMessageSize(batchHeaderSize + MaxBatchSize*radio.ReportSize)
+func (s *Server) serveGateway(ctx context.Context, conn *transport.Conn, gateway config.Name) error {
+	conn.SetMaxMessageSize(maxMessageSize)
 	session := &session{server: s, conn: conn, hasWork: make(chan struct{}, 1)}
-	s.addSession(conn.Peer(), session)
-	defer s.removeSession(conn.Peer(), session)
+	s.addSession(gateway, session)
+	defer s.removeSession(gateway, session)
 
 	ctx, cancel := context.WithCancel(ctx)
 	writeResult := make(chan error)
