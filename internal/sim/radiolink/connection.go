@@ -19,6 +19,8 @@ const (
 	datagramBufferSize = 1 << 20
 	// maxDatagramsPerPoll exceeds what that buffer holds of real traffic, and bounds the work of one poll.
 	maxDatagramsPerPoll = 1024
+	// remoteFlushInterval batches the reports for a gateway on another machine. The wait counts as lag.
+	remoteFlushInterval = 90 * time.Millisecond
 )
 
 // gatewayConnection is a crowd's end of the link to one gateway process.
@@ -35,6 +37,8 @@ type gatewayConnection struct {
 	bound        offsetBound
 
 	hasSubscription bool
+	isRemote        bool
+	flushedAt       int64
 	// payload is the uplink message being built.
 	payload []byte
 }
@@ -62,6 +66,7 @@ func acceptGateway(conn *net.TCPConn, options ServerOptions) (*gatewayConnection
 	}
 	return &gatewayConnection{
 		gateway:      gateway,
+		isRemote:     isRemote(conn),
 		reader:       messageReader{socket: stream, now: options.Now},
 		writer:       messageWriter{socket: stream},
 		datagrams:    datagrams,
@@ -135,6 +140,10 @@ func (c *gatewayConnection) readDatagrams(queue *inboxQueue, buffer []byte, disc
 // flush sends the queued reports, and tiles if the gateway does not have them.
 func (c *gatewayConnection) flush(tiles TileSet, watermark int64) {
 	now := c.reader.now()
+	if c.isRemote && c.hasSubscription && now-c.flushedAt < int64(remoteFlushInterval) && len(c.payload) < maxPayloadSize/4 {
+		return
+	}
+	c.flushedAt = now
 	if !c.hasSubscription {
 		subscription := append(binary.LittleEndian.AppendUint16(nil, c.datagramPort), tiles...)
 		if c.writer.hasRoom(len(subscription) + headerSize + len(c.payload)) {
@@ -144,5 +153,5 @@ func (c *gatewayConnection) flush(tiles TileSet, watermark int64) {
 	binary.LittleEndian.PutUint64(c.payload, uint64(watermark))
 	c.writer.write(message{kindUplink, now, c.payload}) // QueueReport has checked that any reports fit.
 	c.payload = c.payload[:timeSize]
-	c.writer.flush()
+	c.writer.flush(0)
 }

@@ -7,14 +7,18 @@ import (
 	"fmt"
 	"net"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/serinth-live/serinth/internal/sim/medium"
+	"github.com/serinth-live/serinth/internal/uplink/forward"
 	"github.com/serinth-live/serinth/radio"
 )
 
 // crowdLink is a gateway's end of the link to one crowd. The zero value is a link that is down.
 type crowdLink struct {
-	writer *messageWriter
-	bound  offsetBound
+	writer   *messageWriter
+	bound    offsetBound
+	isRemote bool
 
 	// These are set by the crowd's subscription.
 	isSubscribed bool
@@ -46,7 +50,7 @@ func (r *Radio) serveCrowd(ctx context.Context, index int) error {
 	if err != nil {
 		return err
 	}
-	r.openLink(index, stream)
+	r.openLink(index, stream, isRemote(conn))
 	defer r.closeLink(index)
 
 	reader, crowdIP := messageReader{socket: stream, now: getMachineTime}, conn.RemoteAddr().(*net.TCPAddr).IP
@@ -69,12 +73,13 @@ func (r *Radio) serveCrowd(ctx context.Context, index int) error {
 	return errors.Join(pollErr, err)
 }
 
-func (r *Radio) openLink(index int, stream socket) {
+func (r *Radio) openLink(index int, stream socket, isRemote bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.crowds[index] = crowdLink{
-		writer: &messageWriter{socket: stream},
-		header: downlinkHeader{token: getToken(r.options.Key, r.options.GatewayIndex)},
+		writer:   &messageWriter{socket: stream},
+		isRemote: isRemote,
+		header:   downlinkHeader{token: getToken(r.options.Key, r.options.GatewayIndex)},
 	}
 	r.crowds[index].send(kindHello, newHello(r.options.Key, r.options.GatewayIndex))
 }
@@ -128,7 +133,14 @@ func (c *crowdLink) send(kind byte, payload []byte) bool {
 		return false
 	}
 	isWritten := c.writer.write(message{kind, getMachineTime(), payload})
-	c.writer.flush()
+	// A gateway has outcomes from every aggregator many times a second. Towards another machine the kernel holds
+	// them until it has a packet to send anyway, which is statusInterval later at most. It still sends them when
+	// the process is killed, unless that has unread reports. Heard outcomes start the measurement of lag.
+	if c.isRemote && kind == kindOutcomes && forward.Outcome(payload[0]) != forward.Heard {
+		c.writer.flush(unix.MSG_MORE)
+	} else {
+		c.writer.flush(0)
+	}
 	return isWritten
 }
 
@@ -155,7 +167,7 @@ func (c *crowdLink) sendDatagram() (lostCount int64) {
 	c.header.sentAt = getMachineTime()
 	c.header.gatewayBound = c.bound.get(c.header.sentAt)
 	c.header.append(c.datagram[:0])
-	if size, _ := c.datagrams.write(c.datagram); size == len(c.datagram) {
+	if size, _ := c.datagrams.write(c.datagram, 0); size == len(c.datagram) {
 		return 0
 	}
 	return lostCount

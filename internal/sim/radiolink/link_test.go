@@ -67,7 +67,11 @@ type testCrowd struct {
 }
 
 func startCrowd(t *testing.T, tile uint16) *testCrowd {
-	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	return startCrowdAt(t, net.IPv4(127, 0, 0, 1), tile)
+}
+
+func startCrowdAt(t *testing.T, ip net.IP, tile uint16) *testCrowd {
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: ip})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -226,7 +230,7 @@ func TestLargeBatchIsSplitAndDiscardsAreCounted(t *testing.T) {
 	}
 	r.mutex.Lock()
 	r.crowds[0].header.sequence += 3
-	_, writeErr := r.crowds[0].datagrams.write(downlinkHeader{token: 1}.append(nil))
+	_, writeErr := r.crowds[0].datagrams.write(downlinkHeader{token: 1}.append(nil), 0)
 	r.mutex.Unlock()
 	if err := errors.Join(writeErr, r.Transmit(transmissions)); err != nil {
 		t.Fatal(err)
@@ -275,6 +279,35 @@ func TestOutcomesReturnToOwnCrowdAndOutliveGateway(t *testing.T) {
 	first.QueueReport(testGateway, 0, newReport(12))
 	first.Flush(0)
 	waitUntil(t, "restarted gateway hears", func() bool { return slices.Equal(restarted.getHeard(), []uint32{12}) })
+}
+
+func TestRemoteLinkBatchesAndLosesNothing(t *testing.T) {
+	crowd := startCrowdAt(t, net.IPv4(127, 0, 0, 2), 1) // Linux connects to it from 127.0.0.1.
+	r := startRadio(t, 0, crowd)
+	r.startReceiving(t)
+	if !crowd.newest[testGateway].isRemote {
+		t.Fatal("the link between two addresses does not count as remote")
+	}
+	var expected []byte
+	for bandID := range uint32(100) {
+		crowd.QueueReport(testGateway, 0, newReport(bandID))
+		crowd.Flush(0)
+		expected = append(expected, newReport(bandID)[:]...)
+	}
+	waitUntil(t, "every report is heard", func() bool {
+		if len(crowd.newest[testGateway].payload) > timeSize { // An empty message could be unread at the stop.
+			crowd.Flush(0)
+		}
+		return len(r.getHeard()) == 100
+	})
+	for report := range slices.Chunk(expected, radio.ReportSize) {
+		r.Observe(forward.Acknowledged, report)
+	}
+	r.stop()
+	waitUntil(t, "gateway is disconnected", func() bool { crowd.collect(); return !crowd.IsConnected(testGateway) })
+	if actual := crowd.outcomes[forward.Acknowledged]; !bytes.Equal(actual, expected) {
+		t.Errorf("%d outcomes outlived the gateway, expected 100", len(actual)/radio.ReportSize)
+	}
 }
 
 func TestReportsOfDifferentCrowdsCollide(t *testing.T) {

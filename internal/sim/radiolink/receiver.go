@@ -13,7 +13,7 @@ import (
 )
 
 // maxWatermarkLag is how long a stalled crowd can delay the reports of the others when collisions are enabled.
-const maxWatermarkLag = 100 * time.Millisecond
+const maxWatermarkLag = 250 * time.Millisecond
 
 // receiver passes the reports of all crowds to the gateway's handler, one batch at a time.
 type receiver struct {

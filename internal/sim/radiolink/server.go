@@ -174,7 +174,7 @@ func (s *Server) QueueReport(gateway int, start int64, report *radio.RawReport) 
 	return true
 }
 
-// Flush sends the queued reports. Every report queued later must start at or after watermark.
+// Flush sends the queued reports, or leaves those for another machine to a later call. Every report queued later must start at or after watermark.
 // A gateway without reports gets a message too, which keeps the hop's measurement fresh.
 func (s *Server) Flush(watermark int64) {
 	s.mutex.Lock()

@@ -2,6 +2,7 @@ package radiolink
 
 import (
 	"errors"
+	"net"
 	"syscall"
 	"time"
 	"unsafe"
@@ -28,12 +29,18 @@ func duplicateSocket(conn syscall.Conn) (socket, error) {
 	return socket(duplicate), errors.Join(controlErr, err)
 }
 
+// isRemote reports whether conn leads to another machine, where each packet is costly.
+func isRemote(conn *net.TCPConn) bool {
+	return !conn.LocalAddr().(*net.TCPAddr).IP.Equal(conn.RemoteAddr().(*net.TCPAddr).IP)
+}
+
 // Close releases the descriptor.
 func (s socket) Close() error { return unix.Close(int(s)) }
 
 // write returns the number of bytes that the kernel accepted, which is 0 if it has no room. data must not be empty.
-func (s socket) write(data []byte) (int, error) {
-	size, _, errno := unix.RawSyscall(unix.SYS_WRITE, uintptr(s), uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)))
+// flags are those of send(2).
+func (s socket) write(data []byte, flags uintptr) (int, error) {
+	size, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(s), uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)), flags|unix.MSG_NOSIGNAL, 0, 0)
 	switch errno {
 	case 0:
 		return int(size), nil

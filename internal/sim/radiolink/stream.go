@@ -123,11 +123,11 @@ func (w *messageWriter) write(m message) bool {
 	return true
 }
 
-// flush gives the kernel as much of the backlog as it accepts at once. A failure leaves the socket
+// flush gives the kernel as much of the backlog as it accepts at once, with the flags of send(2). A failure leaves the socket
 // open, because the reader must still receive what the peer sent before it died.
-func (w *messageWriter) flush() {
+func (w *messageWriter) flush(flags uintptr) {
 	if len(w.backlog) > 0 && !w.hasFailed {
-		size, err := w.socket.write(w.backlog)
+		size, err := w.socket.write(w.backlog, flags)
 		w.backlog, w.hasFailed = w.backlog[:copy(w.backlog, w.backlog[size:])], err != nil
 	}
 }
