@@ -67,6 +67,9 @@ func TestBandsFollowBindingsAndModes(t *testing.T) {
 	runCommand(2, "already has band "+first[0], bindToFirstSeat)
 	runCommand(0, `"retired":true`, "bands unbind --json "+second[0])
 	runCommand(0, `"pending":true`, "bands swap --json "+first[0]+" "+second[0])
+	if data, err := cluster.API.ExportBands(t.Context(), client.CurrentEvent, []string{"(unbound)"}); err != nil || !bytes.Contains(data, []byte("\n"+first[0]+",")) {
+		t.Errorf("after the swap was acknowledged, band %s is not among the unbound (error %v):\n%s", first[0], err, data)
+	}
 	waitUntilConfirmed := func() {
 		t.Helper()
 		simtest.WaitUntil(t, func(ctx context.Context) error {
@@ -82,12 +85,6 @@ func TestBandsFollowBindingsAndModes(t *testing.T) {
 			return blackRGB
 		}
 		return redRGB
-	})
-	simtest.WaitUntil(t, func(ctx context.Context) error {
-		if data, err := cluster.API.ExportBands(ctx, client.CurrentEvent, []string{"(unbound)"}); err != nil || !bytes.Contains(data, []byte("\n"+first[0]+",")) {
-			return errors.Join(err, fmt.Errorf("retired band %s is not among the unbound:\n%s", first[0], data))
-		}
-		return nil
 	})
 	if keys := runCommand(0, "band_key", "bands keys "+first[0]+" 7"); strings.Count(keys, ",255,") != 2 {
 		t.Errorf("a retired band and a spare should be provisioned without a seat:\n%s", keys)

@@ -53,19 +53,22 @@ func (s *Server) AddBindingOperations(tracker *seating.Tracker) {
 	Register(s, Operation{Route: "PUT /v1/bindings/{band_id}", ID: "bindBand", Summary: "Put a band in a seat or a standing zone"},
 		func(ctx context.Context, input *bindInput) (*Response[client.Binding], error) {
 			location := venue.NewLocation(input.Body.Section, input.Body.Row, input.Body.Seat)
-			return o.getBindingUnless(s.seating.Bind(ctx, input.IdempotencyKey, input.BandID, location, input.Body.IsReplacing), input.BandID)
+			return o.confirmChange(ctx, s.seating.Bind(ctx, input.IdempotencyKey, input.BandID, location, input.Body.IsReplacing), input.BandID)
 		})
 	Register(s, Operation{Route: "DELETE /v1/bindings/{band_id}", ID: "unbindBand", Summary: "Retire a band"},
 		func(ctx context.Context, input *unbindInput) (*Response[client.Binding], error) {
-			return o.getBindingUnless(s.seating.Unbind(ctx, input.IdempotencyKey, input.BandID), input.BandID)
+			return o.confirmChange(ctx, s.seating.Unbind(ctx, input.IdempotencyKey, input.BandID), input.BandID)
 		})
 	Register(s, Operation{Route: "POST /v1/bindings/swap", ID: "swapBand", Summary: "Give a new band an old one's seat, and retire the old one"},
 		func(ctx context.Context, input *swapInput) (*Response[client.Binding], error) {
-			return o.getBindingUnless(s.seating.Swap(ctx, input.IdempotencyKey, input.Body.OldBandID, input.Body.NewBandID), input.Body.NewBandID)
+			return o.confirmChange(ctx, s.seating.Swap(ctx, input.IdempotencyKey, input.Body.OldBandID, input.Body.NewBandID), input.Body.NewBandID)
 		})
 	Register(s, Operation{Route: "GET /v1/bindings/{band_id}", ID: "getBinding", Summary: "Read a band's seat, linearizably"},
 		func(ctx context.Context, input *BandPath) (*Response[client.Binding], error) {
-			return o.getBindingUnless(s.waitForBindings(ctx), input.BandID)
+			if err := s.waitForBindings(ctx); err != nil {
+				return nil, err
+			}
+			return o.getBinding(input.BandID)
 		})
 	Register(s, Operation{
 		Route: "POST /v1/bindings", ID: "importBindings", Summary: "Bind the bands of a CSV file as one change",
@@ -73,6 +76,9 @@ func (s *Server) AddBindingOperations(tracker *seating.Tracker) {
 	}, func(ctx context.Context, input *importBindingsInput) (*Response[client.BindingImportResult], error) {
 		options := venue.ImportOptions{Encoding: input.Body.Encoding}
 		rowCount, overriddenCount, err := s.seating.Import(ctx, input.IdempotencyKey, bytes.NewReader(input.Body.CSV), options, input.Body.IsExclusive)
+		if err == nil {
+			err = s.waitForShards(ctx)
+		}
 		return NewResponse(client.BindingImportResult{BoundCount: rowCount - overriddenCount, UnappliedCount: overriddenCount}), err
 	})
 	Register(s, Operation{Route: "POST /v1/bindings/resend", ID: "resendAddresses", Summary: "Broadcast every seated band's address", Class: ClassBulk},
@@ -91,10 +97,27 @@ func (s *Server) waitForBindings(ctx context.Context) error {
 	return s.seating.WaitForTable(ctx)
 }
 
-func (o bindingOperations) getBindingUnless(err error, bandID uint32) (*Response[client.Binding], error) {
+// waitForShards returns once the shards have this hub's bindings, so that every later report counts under its band's new section.
+func (s *Server) waitForShards(ctx context.Context) error {
+	if err := s.seating.WaitForTable(ctx); err != nil {
+		return err
+	}
+	index, _ := s.seating.WatchIndex()
+	return s.machine.WaitForShardBindings(ctx, index)
+}
+
+// confirmChange returns the band's binding after a change with the result err.
+func (o bindingOperations) confirmChange(ctx context.Context, err error, bandID uint32) (*Response[client.Binding], error) {
+	if err == nil {
+		err = o.waitForShards(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}
+	return o.getBinding(bandID)
+}
+
+func (o bindingOperations) getBinding(bandID uint32) (*Response[client.Binding], error) {
 	var response *Response[client.Binding]
 	o.seating.ReadTable(func(table *seating.Table) {
 		if binding, isKnown := table.FindBinding(bandID); isKnown {

@@ -32,11 +32,12 @@ type Machine struct {
 	Event      *Section[Event]
 	Venue      *Section[VenueState]
 	// LoadedVenue follows Venue once its blob is decoded. It holds nil until then.
-	LoadedVenue Watchable[*LoadedVenue]
-	Mode        *Section[ModeState]
-	Evacuation  *EvacuationLatch
-	Blobs       *Blobs
-	Nodes       *Nodes
+	LoadedVenue   Watchable[*LoadedVenue]
+	Mode          *Section[ModeState]
+	ShardBindings *Section[ShardBindings]
+	Evacuation    *EvacuationLatch
+	Blobs         *Blobs
+	Nodes         *Nodes
 
 	env       *platform.Environment
 	endpoint  *transport.Endpoint
@@ -48,11 +49,12 @@ type Machine struct {
 	membershipCommands
 	eventCommands
 	venueCommands
-	setMode          *Command[radio.Mode, struct{}]
-	storedEvacuation *Value[Evacuation]
-	leader           *Value[config.Name]
-	loadedVenue      *Value[*LoadedVenue]
-	commandCounts    *prometheus.CounterVec
+	setMode            *Command[radio.Mode, struct{}]
+	markBindingsSynced *Command[uint64, struct{}]
+	storedEvacuation   *Value[Evacuation]
+	leader             *Value[config.Name]
+	loadedVenue        *Value[*LoadedVenue]
+	commandCounts      *prometheus.CounterVec
 
 	mutex            sync.Mutex // Held while an entry is applied. Guards the fields below.
 	appliedIndex     *Value[uint64]
@@ -87,6 +89,7 @@ func NewMachine(env *platform.Environment, endpoint *transport.Endpoint) *Machin
 	m.registerEvent()
 	m.registerVenue()
 	m.registerMode()
+	m.registerShardBindings()
 	m.loadEvacuation()
 	m.Blobs = newBlobs(m)
 	m.Nodes = newNodes(m)

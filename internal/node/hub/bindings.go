@@ -5,37 +5,24 @@ import (
 	"errors"
 	"time"
 
-	"github.com/serinth-live/serinth/internal/control"
 	"github.com/serinth-live/serinth/internal/seating"
 	"github.com/serinth-live/serinth/internal/uplink/totals"
 )
 
 const (
 	bindingsTimeout = time.Minute
-	// bindingsInterval batches the gate scans, since finding what changed takes time in proportion to the venue.
-	bindingsInterval = 250 * time.Millisecond
+	// The pause after sending batches the gate scans. It lasts as long as the sending did, within these limits.
+	minBindingsPause = 10 * time.Millisecond
+	maxBindingsPause = 250 * time.Millisecond
 )
 
 func init() { registerService(addBindingsService) }
 
-// bindingsState records how far the shards' bindings have got, so that a new leader does not send them again.
-type bindingsState struct {
-	// SyncedIndex is the [seating.Table.Index] whose bindings every shard has committed.
-	SyncedIndex uint64 `json:"synced_index"`
-}
-
 // bindingsService makes the control log's leader send each band's section to the shards.
-type bindingsService struct {
-	*node
-	state      *control.Section[bindingsState]
-	markSynced *control.Command[uint64, struct{}]
-}
+type bindingsService struct{ *node }
 
 func addBindingsService(n *node) error {
-	s := &bindingsService{node: n, state: control.NewSection(n.machine, "bindings", bindingsState{})}
-	s.markSynced = control.NewCommand(s.state, "mark_synced", func(state bindingsState, index uint64, _ control.Meta) (bindingsState, struct{}, error) {
-		return bindingsState{max(state.SyncedIndex, index)}, struct{}{}, nil
-	})
+	s := bindingsService{n}
 	n.api.AddBindingOperations(n.tracker)
 	n.addWorker("seating", n.seating.Run)
 	n.addWorker("pending addresses", n.tracker.Run)
@@ -55,28 +42,31 @@ func (n *node) readAddressVersions(ctx context.Context, bandIDs []uint32) (map[u
 	return versions, err
 }
 
-func (s *bindingsService) getStatus() (any, []string) {
+func (s bindingsService) getStatus() (any, []string) {
 	isSynced := false
-	s.seating.ReadTable(func(table *seating.Table) { isSynced = s.state.Get().SyncedIndex >= table.RebuildIndex })
+	s.seating.ReadTable(func(table *seating.Table) { isSynced = s.machine.ShardBindings.Get().SyncedIndex >= table.RebuildIndex })
 	if s.machine.Venue.Get().Version != 0 && (!isSynced || !s.seating.IsVenueCurrent()) {
 		return nil, []string{"the shards do not have the venue's bindings yet"}
 	}
 	return nil, nil
 }
 
-func (s *bindingsService) run(ctx context.Context) {
+func (s bindingsService) run(ctx context.Context) {
 	for {
 		index, changed := s.seating.WatchIndex()
 		var next <-chan time.Time
-		if baseIndex := s.state.Get().SyncedIndex; baseIndex < index {
+		if baseIndex := s.machine.ShardBindings.Get().SyncedIndex; baseIndex < index {
+			start := time.Now()
 			err := s.sendBindings(ctx, baseIndex)
 			if errors.Is(err, totals.ErrStaleBase) {
 				err = s.sendBindings(ctx, 0)
 			}
+			pause := min(max(time.Since(start), minBindingsPause), maxBindingsPause)
 			if err != nil {
+				pause = maxBindingsPause
 				s.env.Logger.Debug("cannot send the bindings yet", "error", err)
 			}
-			changed, next = nil, time.After(bindingsInterval)
+			changed, next = nil, time.After(pause)
 		}
 		select {
 		case <-ctx.Done():
@@ -88,7 +78,7 @@ func (s *bindingsService) run(ctx context.Context) {
 }
 
 // sendBindings sends the changes since baseIndex, or all bindings if the table cannot list those.
-func (s *bindingsService) sendBindings(ctx context.Context, baseIndex uint64) error {
+func (s bindingsService) sendBindings(ctx context.Context, baseIndex uint64) error {
 	var bindings totals.Bindings
 	s.seating.ReadTable(func(table *seating.Table) {
 		v, entries := table.GetVenue(), table.ListSeated()
@@ -109,6 +99,5 @@ func (s *bindingsService) sendBindings(ctx context.Context, baseIndex uint64) er
 	if err := s.totals.SetBindings(ctx, bindings); err != nil {
 		return err
 	}
-	_, err := s.markSynced.Submit(ctx, "", bindings.Version)
-	return err
+	return s.machine.MarkBindingsSynced(ctx, bindings.Version)
 }
