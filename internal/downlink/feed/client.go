@@ -27,7 +27,8 @@ const (
 // Sink takes what a [Client] receives. Its methods are called concurrently, once for each hub's copy.
 type Sink interface {
 	SetSchedule(Schedule)
-	// AddFrame borrows the frame's body, and reports whether the frame arrived before its hand-off time.
+	// AddFrame borrows the frame's body, and reports whether the frame arrived before its hand-off
+	// time and in a revision that is not known to be replaced.
 	AddFrame(Frame) (isTimely bool)
 }
 

@@ -8,4 +8,6 @@
 // No frame is queued in a hub. Each subscriber has a goroutine that compares what it has sent with
 // what the current [Program] requires, nearest frame first. A subscriber that blocks delays only that
 // goroutine, which then resumes at the first frame that can still be transmitted.
+//
+// Hubs talk to each other only when the revision changes, to agree on the first frame that carries it.
 package feed

@@ -79,14 +79,15 @@ func (b *buffer) getFrame(number uint32) *bufferedFrame {
 }
 
 // addFrame copies frame unless the buffer has a copy that is as new. It reports whether the frame came
-// before its hand-off time, and whether collect has work to do at once. Without a clock in the frame's
-// epoch nothing can be said about its time, so it is kept for when the clock catches up.
+// before its hand-off time in a current revision, and whether collect has work to do at once. Without
+// a clock in the frame's epoch nothing can be said about its time, so it is kept until there is one.
 func (b *buffer) addFrame(frame feed.Frame, now venueclock.Reading) (isTimely, isUrgent bool) {
 	held := &b.frames[frame.Number%feed.MaxBufferedFrameCount]
 	isHeld := held.Epoch == frame.Epoch && held.Number == frame.Number
 	order := cmp.Or(cmp.Compare(frame.Revision, held.Revision), cmp.Compare(frame.PlanVersion, held.PlanVersion))
 	isComparable := now.IsSynchronized && now.Epoch == frame.Epoch
 	isLate := isComparable && now.Time >= feed.GetHandoffTime(frame.Number)
+	isTimely = !isLate && frame.Revision >= b.minRevision
 	switch {
 	case frame.Epoch < now.Epoch, isHeld && held.isSent, isComparable && hasWindowEnded(frame.Number, now.Time):
 		b.counters.ExpiredFrames++
@@ -96,14 +97,14 @@ func (b *buffer) addFrame(frame feed.Frame, now venueclock.Reading) (isTimely, i
 		return false, false
 	case isHeld && (order < 0 || order == 0 && !held.IsPartial):
 		b.counters.DuplicateFrames++
-		return !isLate, false
+		return isTimely, false
 	case isHeld && order == 0 && frame.IsPartial:
 		held.mergePackets(frame)
-		return !isLate, false
+		return isTimely, false
 	}
 	frame.Body = append(held.Body[:0], frame.Body...)
 	*held = bufferedFrame{Frame: frame, isLate: isLate}
-	return !isLate, isLate
+	return isTimely, isLate
 }
 
 func getWindowStart(frame uint32) radio.VenueTime {

@@ -101,6 +101,9 @@ func TestStaleRevisionIsNotSent(t *testing.T) {
 	if headers := collectHeaders(b, readAtHandoff(102, 0)); len(headers) != 0 {
 		t.Errorf("revision 1 was sent after revision 2: %v", headers)
 	}
+	if isTimely, _ := b.addFrame(newFrame(110, 1), readAtHandoff(102, 0)); isTimely {
+		t.Error("a hub that still sends revision 1 counts as a working feed")
+	}
 }
 
 func TestPartsOfFrameAreMerged(t *testing.T) {
