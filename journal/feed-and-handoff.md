@@ -42,3 +42,17 @@ to drop frames for which no replacement was ever sent.
 
 A property test (random arrivals, revisions and wakeups; every planned packet counted exactly once) failed on its 13th case: a frame that was sent while its predecessor
 was still awaited was counted again after a suspension. The buffer had tracked a range of open frames; it now tracks the at most two that are absent.
+
+A review found a second fault. After a forward step of a gateway's clock, the buffer waited for venue time to reach the frame that it had last handed off: ten seconds of silence
+for a step of ten seconds. It reset itself only on seeing an unsynchronised reading, and that state can be shorter than a frame. It now resets whenever time has moved back by two frames.
+
+## Handing over even earlier
+
+On machines whose CPUs were saturated, in the first run with 640 gateways, 2.4% of the packets were overdue: their gateways woke more than 25 ms late. Giving the radio every frame on arrival, 500 ms ahead, and revoking
+its queue at each cue would remove that. I did not build it. It assumes a radio with its own deep, revocable queue, and in the simulator it would hide exactly the lateness that the checker is there to find.
+
+## Address assignments
+
+Each gateway has an address slot every 16th frame, for 18 assignments: 1,350 a second at the arena. It sends a random run of the unconfirmed assignments in its tiles, so hubs share no cursor and a failover
+changes nothing. Resending all 62,000 addresses on the irregular arena during a show first took 105 s and cost 0.03% of the seat-frames. The 64 entries at the head of the import had priority as "newest" and took a
+third of every packet, and a band dropped its buffered frame even when its seat had not changed. With both fixed it takes 76 s and costs nothing. One run each.
