@@ -98,6 +98,9 @@ func newTransport(certificatePEM string) (*http.Transport, error) {
 		TLSHandshakeTimeout: 10 * time.Second,
 		MaxIdleConnsPerHost: 32,
 		IdleConnTimeout:     time.Minute,
+		// With HTTP/2, cancelling the slower copy of a request does not cost its connection.
+		ForceAttemptHTTP2: true,
+		HTTP2:             &http.HTTP2Config{SendPingTimeout: 2 * time.Second, PingTimeout: 5 * time.Second},
 	}, nil
 }
 

@@ -58,7 +58,7 @@ func (s *Server) putVenue(ctx context.Context, input *putVenueInput) (*Response[
 		return nil, huma.Error422UnprocessableEntity(err.Error())
 	}
 	state, err := s.machine.SetVenue(ctx, input.IdempotencyKey, v, cmp.Or(venue.RadioModel(input.Body.Radio), venue.DefaultRadioModel))
-	if err == nil && state.Version > 1 && !s.machine.GetView().IsAwaitingBindings { // Bands may be reporting.
+	if err == nil && state.Version > 1 && s.machine.ShardBindings.Get().SyncedIndex != 0 { // Bands may be reporting.
 		err = s.waitForShards(ctx)
 	}
 	if err != nil {

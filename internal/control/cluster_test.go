@@ -156,11 +156,7 @@ func TestFollowerGetsViewsAndSendsStatus(t *testing.T) {
 	worker.Go(func() {
 		_ = follower.Run(t.Context(), func() control.Status { return control.Status{Problems: []string{"no feed"}, Details: 5} })
 	})
-	waitUntil(t, "the first view arrives", func() bool { return follower.GetView().IsAwaitingBindings })
-	if err := hubs[0].machine.MarkBindingsSynced(t.Context(), 1); err != nil {
-		t.Fatal(err)
-	}
-	waitUntil(t, "the view allows reports", func() bool { return !follower.GetView().IsAwaitingBindings && follower.GetView().Event == 1 })
+	waitUntil(t, "the first view arrives", func() bool { return follower.GetView().Event == 1 })
 	if _, err := hubs[0].machine.SetReportInterval(t.Context(), "", time.Second); err != nil {
 		t.Fatal(err)
 	}

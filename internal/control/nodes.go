@@ -75,10 +75,6 @@ func (n *Nodes) sendViews(ctx context.Context, conn *transport.Conn) error {
 	for {
 		evacuationChanged := writeEvacuation(conn, m.Evacuation)
 		membershipChanged, eventChanged, modeChanged := m.Membership.Changed(), m.Event.Changed(), m.Mode.Changed()
-		var bindingsChanged <-chan struct{}
-		if bindings, changed := m.ShardBindings.Watch(); bindings.FirstIndex == 0 { // Later changes do not affect the view.
-			bindingsChanged = changed
-		}
 		var retry <-chan time.Time
 		if m.IsCaughtUp() {
 			view, err := json.Marshal(m.GetView())
@@ -99,7 +95,6 @@ func (n *Nodes) sendViews(ctx context.Context, conn *transport.Conn) error {
 		case <-membershipChanged:
 		case <-eventChanged:
 		case <-modeChanged:
-		case <-bindingsChanged:
 		case <-retry:
 		}
 	}

@@ -1,7 +1,6 @@
 package control
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 )
@@ -9,16 +8,14 @@ import (
 // ShardBindings records how far the shards know each band's section. A report counts
 // for good under the section that its shard knows when it arrives.
 type ShardBindings struct {
-	// FirstIndex is the log index at which the shards first had any bindings, or 0.
-	FirstIndex uint64 `json:"first_index"`
 	// SyncedIndex is the log index of the last change of bindings that every shard has committed.
 	SyncedIndex uint64 `json:"synced_index"`
 }
 
 func (m *Machine) registerShardBindings() {
 	m.ShardBindings = NewSection(m, "bindings", ShardBindings{})
-	m.markBindingsSynced = NewCommand(m.ShardBindings, "mark_synced", func(state ShardBindings, index uint64, meta Meta) (ShardBindings, struct{}, error) {
-		return ShardBindings{cmp.Or(state.FirstIndex, meta.Index), max(state.SyncedIndex, index)}, struct{}{}, nil
+	m.markBindingsSynced = NewCommand(m.ShardBindings, "mark_synced", func(state ShardBindings, index uint64, _ Meta) (ShardBindings, struct{}, error) {
+		return ShardBindings{max(state.SyncedIndex, index)}, struct{}{}, nil
 	})
 }
 

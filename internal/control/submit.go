@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -13,9 +14,12 @@ import (
 
 const (
 	proposeMethod = "control.propose"
-	// reproposeInterval is how long a proposal to an unchanged leader may stay without an outcome.
-	// A second copy costs one log entry, so the interval need only exceed an ordinary commit.
-	reproposeInterval = 200 * time.Millisecond
+	// reproposeDelay is the time from the failure of an attempt to the next one, if the leader is unchanged.
+	reproposeDelay = 50 * time.Millisecond
+	// deferralDelay is the same after the leader has applied the entry, which was then deferred or has yet to reach this hub.
+	deferralDelay = 200 * time.Millisecond
+	// proposalTimeout ends an attempt at a leader that is silent but has not been replaced.
+	proposalTimeout = time.Second
 )
 
 var errNoLeader = errors.New("the control log has no known leader")
@@ -29,12 +33,9 @@ type deferral struct {
 // submit proposes e until its outcome appears in this hub's own state. It never waits for one
 // attempt: a paused leader answers nothing, so a change of leader starts the next attempt at once.
 func (m *Machine) submit(ctx context.Context, e entry) (*outcome, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	e.FormatVersion = formatVersion
-	ticker := time.NewTicker(reproposeInterval)
-	defer ticker.Stop()
-	attemptErrors := make(chan error, 1)
+	var attemptResult chan error
+	var retry <-chan time.Time
 	cause, isDue := errNoLeader, true
 	leader, leaderChanged := m.leader.Watch()
 	for {
@@ -42,23 +43,24 @@ func (m *Machine) submit(ctx context.Context, e entry) (*outcome, error) {
 		recorded, deferralErr := m.findOutcome(e)
 		if recorded != nil {
 			return recorded, nil
-		} else if deferralErr != nil {
-			cause = deferralErr
 		}
-		if isDue && leader != "" {
+		if isDue && leader != "" && ctx.Err() == nil {
 			if errors.Is(cause, errNoLeader) {
 				cause = fmt.Errorf("leader %s has not committed the command", leader)
 			}
-			go m.sendProposal(ctx, leader, e, attemptErrors)
-			ticker.Reset(reproposeInterval)
+			attemptResult, retry = make(chan error, 1), nil
+			go m.sendProposal(ctx, leader, e, attemptResult)
 		}
-		isDue = false
+		cause, isDue = cmp.Or(deferralErr, cause), false
 		select {
 		case <-ctx.Done():
 			return nil, fmt.Errorf("%w: %w", ctx.Err(), cause)
 		case <-applied:
-		case cause = <-attemptErrors:
-		case <-ticker.C:
+		case err := <-attemptResult:
+			if cause, retry = cmp.Or(err, cause), time.After(reproposeDelay); err == nil {
+				retry = time.After(deferralDelay)
+			}
+		case <-retry:
 			isDue = true
 		case <-leaderChanged:
 			leader, leaderChanged = m.leader.Watch()
@@ -76,7 +78,10 @@ func (m *Machine) findOutcome(e entry) (*outcome, error) {
 	return nil, m.lastDeferral.err
 }
 
-func (m *Machine) sendProposal(ctx context.Context, leader config.Name, e entry, attemptErrors chan<- error) {
+// sendProposal outlives its command: cancelling a call closes its connection, and the next would need a TLS handshake.
+func (m *Machine) sendProposal(ctx context.Context, leader config.Name, e entry, result chan<- error) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), proposalTimeout)
+	defer cancel()
 	var err error
 	if leader == m.env.Config.Name {
 		_, err = m.handleProposal(ctx, leader, e)
@@ -85,12 +90,7 @@ func (m *Machine) sendProposal(ctx context.Context, leader config.Name, e entry,
 	} else {
 		err = fmt.Errorf("address of leader %s is unknown", leader)
 	}
-	if err != nil && ctx.Err() == nil {
-		select {
-		case attemptErrors <- err:
-		default: // One pending error is enough to explain a timeout.
-		}
-	}
+	result <- err
 }
 
 // handleProposal runs on the leader. It stamps e with the venue time and appends it to the log.

@@ -17,9 +17,6 @@ type View struct {
 	Event          uint32        `json:"event"`
 	ReportInterval time.Duration `json:"report_interval"`
 	Mode           radio.Mode    `json:"mode"`
-	// IsAwaitingBindings is true until the shards have the first venue's bindings. Bands must not
-	// be told the event before that, or their first reports would count under no section.
-	IsAwaitingBindings bool `json:"is_awaiting_bindings,omitempty"`
 }
 
 // NewInitialView returns the view of a node that has not heard from a hub.
@@ -32,13 +29,11 @@ func (m *Machine) GetView() *View {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	membership, event, mode := m.Membership.Get(), m.Event.Get(), m.Mode.Get()
-	boundIndex := m.ShardBindings.Get().FirstIndex
 	return &View{
-		Version:            1 + max(membership.Index, event.Index, mode.Index, boundIndex),
-		Membership:         membership,
-		Event:              event.Number,
-		ReportInterval:     event.ReportInterval,
-		Mode:               mode.Mode,
-		IsAwaitingBindings: boundIndex == 0,
+		Version:        1 + max(membership.Index, event.Index, mode.Index),
+		Membership:     membership,
+		Event:          event.Number,
+		ReportInterval: event.ReportInterval,
+		Mode:           mode.Mode,
 	}
 }

@@ -79,12 +79,8 @@ func Run(ctx context.Context, env *platform.Environment, options Options) error 
 
 // newBeacon returns the fields of a beacon that come from the hubs.
 func newBeacon(view *control.View, evacuation control.Evacuation) radio.Beacon {
-	event := uint16(view.Event)
-	if view.IsAwaitingBindings {
-		event = 0
-	}
 	return radio.Beacon{
-		Event:             event,
+		Event:             uint16(view.Event),
 		ControlVersion:    uint32(view.Version),
 		Mode:              view.Mode,
 		ReportInterval:    view.ReportInterval,

@@ -55,12 +55,6 @@ func TestBeaconCarriesView(t *testing.T) {
 	}
 }
 
-func TestBeaconWithholdsEventUntilShardsHaveBindings(t *testing.T) {
-	if beacon := newBeacon(&control.View{Version: 9, Event: 1, IsAwaitingBindings: true}, control.Evacuation{}); beacon.Event != 0 {
-		t.Errorf("beacon names event %d, expected 0", beacon.Event)
-	}
-}
-
 func TestProblemsNameFirstCause(t *testing.T) {
 	feeds := []config.Name{"hub/0"}
 	for expected, details := range map[string]Details{
