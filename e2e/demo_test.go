@@ -88,16 +88,28 @@ func (d *runningDemo) waitForColor(t *testing.T, color [3]byte) {
 	})
 }
 
-func waitForExit(t *testing.T, node supervisor.ClusterNode) {
+// stateExited is the state of a zombie, and stands for a process that no longer exists.
+const stateExited = "Z"
+
+func waitForProcessState(t *testing.T, node supervisor.ClusterNode, expected string) {
 	t.Helper()
 	simtest.WaitUntil(t, func(context.Context) error {
+		state := stateExited
 		if proc, err := procfs.NewProc(node.PID); err == nil {
-			if stat, err := proc.Stat(); err == nil && stat.State != "Z" {
-				return fmt.Errorf("%s is in state %s", node.Name, stat.State)
+			if stat, err := proc.Stat(); err == nil {
+				state = stat.State
 			}
+		}
+		if state != expected {
+			return fmt.Errorf("%s is in state %s, expected %s", node.Name, state, expected)
 		}
 		return nil
 	})
+}
+
+func waitForExit(t *testing.T, node supervisor.ClusterNode) {
+	t.Helper()
+	waitForProcessState(t, node, stateExited)
 }
 
 func TestDemoSurvivesKilledHubAndLeavesNoChild(t *testing.T) {

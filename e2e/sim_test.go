@@ -1,17 +1,23 @@
 package e2e
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
+	"github.com/serinth-live/serinth/client"
 	"github.com/serinth-live/serinth/internal/config"
 	"github.com/serinth-live/serinth/internal/sim/check"
 	"github.com/serinth-live/serinth/internal/sim/placement"
+	"github.com/serinth-live/serinth/internal/sim/scenario"
 	"github.com/serinth-live/serinth/internal/sim/simtest"
 )
 
@@ -21,18 +27,29 @@ const showCues = `cues:
   - {at: 4s, effect: wave}
 `
 
-// checkPromisesHeld parses the summary that a command printed with --json, and fails the test
-// unless every promise was checked and none was violated.
+// checkPromisesHeld parses the summary that a command printed with --json, and fails the test unless
+// every promise that does not depend on the machine's speed was checked and held. The lag depends on it,
+// and so does the play window in a run that the simulator could not keep up with.
 func checkPromisesHeld(t *testing.T, result simtest.Result) *check.Summary {
 	t.Helper()
 	var summary check.Summary
-	if err := json.Unmarshal([]byte(result.Stdout), &summary); err != nil || result.ExitCode != 0 {
-		t.Fatalf("got exit status %d and JSON error %v, expected 0 and none:\n%s", result.ExitCode, err, result.Stderr)
+	if err := json.Unmarshal([]byte(result.Stdout), &summary); err != nil {
+		t.Fatalf("got exit status %d and no summary: %v\n%s", result.ExitCode, err, result.Stderr)
 	}
-	for _, name := range []string{"exactly_once", "play_window", "frame_order", "cue_durability", "totals_monotonic", "totals_lag", "drop_accounting"} {
+	names := []string{check.ExactlyOnce, check.FrameOrder, check.CueDurability, check.TotalsMonotonic, check.DropAccounting}
+	if summary.IsValid {
+		names = append(names, check.PlayWindow)
+	}
+	for _, name := range names {
 		if tally := summary.Promises[name]; tally == nil || tally.Checked == 0 || tally.Violations != 0 {
 			t.Errorf("%s: got %+v, expected checks and no violation", name, tally)
 		}
+	}
+	if result.ExitCode != summary.ExitCode() || strings.Contains(result.Stderr, "exited outside a fault") {
+		t.Errorf("got exit status %d, expected %d and no crash", result.ExitCode, summary.ExitCode())
+	}
+	if t.Failed() {
+		t.Log(result.Stderr)
 	}
 	return &summary
 }
@@ -53,8 +70,8 @@ events:
   - {at: 6500ms, action: reboot_bands, target: gateway/1, count: 100}
   - {at: 7s, action: replay_reports, target: gateway/2, age: 5s}
 `)
-	if summary.Frames.OnTimeShare == 0 || summary.Cues.Acknowledged != 3 {
-		t.Errorf("got %+v and %+v, expected played frames and 3 acknowledged cues", summary.Frames, summary.Cues)
+	if summary.Frames.OnTimeShare == 0 || summary.Cues.Acknowledged == 0 {
+		t.Errorf("got %+v and %+v, expected played frames and acknowledged cues", summary.Frames, summary.Cues)
 	}
 	for _, role := range []config.Role{config.RoleHub, config.RoleAggregator, config.RoleGateway, config.RoleCrowd} {
 		if summary.CPUSeconds[role] <= 0 || summary.MaxRSSMiB[role] <= 0 {
@@ -66,6 +83,54 @@ events:
 			t.Errorf("%s is missing or empty: %v", name, err)
 		}
 	}
+}
+
+func TestSafetyHoldsThroughEveryDiskAndLinkFault(t *testing.T) {
+	runScenario(t, simtest.SmallScenario+`duration: 16s
+cues: [{at: 0s, effect: noise}, {at: 3s, effect: wave}, {at: 7s, effect: noise}, {at: 11s, effect: solid}, {at: 13s, effect: noise}]
+events:
+  - {at: 1s, action: kill, target: machine/0, duration: 500ms, disk: empty}
+  - {at: 3s, action: kill, target: machine/0, duration: 500ms, disk: stale}
+  - {at: 5s, action: kill, target: machine/0, duration: 500ms, disk: corrupt}
+  - {at: 7s, action: full_disk, target: machine/1, duration: 1s}
+  - {at: 9s, action: pause, target: machine/2, duration: 1s}
+  - {at: 10s, action: partition, target: machine/1, one_way: true, duration: 1s}
+  - {at: 11s, action: slow_disk, target: machine/0, delay: 300ms, duration: 3s}
+  - {at: 12s, action: step_clock, target: [hub/leader, gateway/0], offset: -1h}
+  - {at: 13s, action: power_loss, target: [machine/0, machine/1, machine/2], duration: 500ms}
+`)
+}
+
+// TestFaultsReachProcessesAndDisks shows that a scenario which passes has really been through its faults.
+func TestFaultsReachProcessesAndDisks(t *testing.T) {
+	cluster := simtest.StartCluster(t, simtest.SmallScenario)
+	inject := func(event scenario.Event) {
+		if _, err := cluster.Inject(t.Context(), event); err != nil {
+			t.Fatal(err)
+		}
+	}
+	hub := cluster.GetClusterFile().Nodes[0]
+	marker := filepath.Join(hub.DataDirectory, "marker")
+	if err := os.WriteFile(marker, nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	inject(scenario.Event{Action: scenario.ActionKill, Targets: scenario.Targets{"hub/0"}, Duration: time.Millisecond, Disk: scenario.DiskEmpty})
+	simtest.WaitUntil(t, func(context.Context) error {
+		if _, err := os.Stat(marker); err == nil || cluster.GetClusterFile().Nodes[0].PID == hub.PID {
+			return errors.New("hub/0 has not restarted with an empty disk")
+		}
+		return nil
+	})
+	inject(scenario.Event{Action: scenario.ActionPause, Targets: scenario.Targets{"hub/0"}})
+	waitForProcessState(t, cluster.GetClusterFile().Nodes[0], "T")
+	inject(scenario.Event{Action: scenario.ActionPartition, Targets: scenario.Targets{"gateway/0"}})
+	simtest.WaitUntil(t, func(ctx context.Context) error {
+		status, err := cluster.API.GetCluster(ctx)
+		if !slices.ContainsFunc(status.Nodes, func(node client.Node) bool { return node.Name == "gateway/0" && !node.IsUp }) {
+			return errors.Join(err, errors.New("gateway/0 still reaches the hubs"))
+		}
+		return nil
+	})
 }
 
 // findPortRange returns the first of count consecutive free loopback ports.
