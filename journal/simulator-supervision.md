@@ -41,3 +41,14 @@ same code with one host, so the one-machine tests cover the many-machine path ex
 - **Reference clock.** Simulated node clocks are functions of the reference clock, so a step in it would look to the product like a clock
   fault that the scenario never asked for. The offset is slewed by at most 150 µs a second, starting 250 ms after publication, and the
   remaining distance counts towards the error bound.
+
+## What the first runs on separate machines changed
+
+- **The clock bound was too loose.** On 100 virtual machines with saturated edge hosts, 87 crowds reported 3.7 to 5.7 ms, and 5 ms makes a run
+  invalid. Two causes. The figure was the sum of the crowd's bound and the hubs' bound; that sum belongs in the play error, and still is there, but
+  the limit is about one machine's reference clock. And a lone probe every 500 ms always met idle, halted processors, so probes now go in bursts of four.
+- **The drain ended on a guess.** It ended when the totals had been constant for 3 s, but a gateway that is still delivering duplicates changes
+  no total. One run then showed 21 gateways with a few copies that had no outcome; an early end is one of two possible causes, the other being taps
+  lost on an overloaded link. The drain now also waits until no gateway reports a queued copy, and for 30 s on several machines.
+- **A lost quorum gave no verdict.** A scenario that killed two machines for good ended as invalid after 188 s of failed reads. Such nodes now
+  return after the show, and the same scenario is checked in full.

@@ -32,7 +32,7 @@ func (r *Region) Finish(ctx context.Context, stats CrowdStats, directory string)
 	state := r.world.GetState()
 	summary := &regionResult{
 		RunID: r.world.RunID, FirstSeat: r.seats[0], SeatCount: len(r.seats), Stats: stats,
-		ReferenceError: int64(state.MaxClockError),
+		ReferenceError: int64(max(state.MaxClockError, state.HubClockError)),
 		Promises:       map[string]Tally{PlayWindow: r.frames.window, FrameOrder: r.frames.order},
 		Frames:         r.frames.result,
 		Cells:          r.buildMapCells(site),

@@ -77,7 +77,7 @@ func (r *Region) scoreFrames(ctx context.Context, hubIndex int, maxDelay int64) 
 	forcedLimit := advancedTo - maxDelay
 	limit := max(min(advancedTo, r.log.updatedAt), forcedLimit)
 	// The master's simulated clock follows its own machine's reference, which can err the other way.
-	referenceError := 2 * int64(state.Reference.Error)
+	referenceError := int64(state.GetPlayErrorMargin())
 	for r.frames.scoreNextFrame(r.log.history, r.log, limit, forcedLimit, referenceError) {
 		r.log.discardBefore(r.frames.lastFrame.number)
 	}

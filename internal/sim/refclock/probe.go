@@ -16,13 +16,17 @@ import (
 const timestampsSize = 16
 
 const (
-	probeInterval        = 500 * time.Millisecond
-	initialProbeInterval = 50 * time.Millisecond
+	// Probes go in bursts, each as soon as the one before is answered: the first wakes every idle
+	// processor on the path, and the others find it awake. A poor error bound doubles their rate.
+	burstSize            = 4
+	probeInterval        = updateInterval
+	hurriedProbeInterval = probeInterval / 2
+	initialProbeInterval = 100 * time.Millisecond
 	// The first reference waits for minInitialSamples, and for up to maxInitialSamples while its error
-	// exceeds initialErrorGoal, because later corrections are slow.
-	minInitialSamples = 10
+	// exceeds errorGoal, because later corrections are slow.
+	minInitialSamples = 16
 	maxInitialSamples = 100
-	initialErrorGoal  = 2 * time.Millisecond
+	errorGoal         = 2 * time.Millisecond
 )
 
 // getTimestamps returns the last part of a packet of this run, or nil for any other packet.
@@ -58,7 +62,7 @@ func Follow(ctx context.Context, address string, w *world.World, isSet chan<- st
 	defer client.disconnect()
 	for ctx.Err() == nil && !client.isAccurate() {
 		if client.estimator.sampleCount == 0 {
-			client.probe(ctx, probeInterval)
+			client.probe(ctx, hurriedProbeInterval)
 		}
 		client.probe(ctx, initialProbeInterval)
 	}
@@ -68,12 +72,16 @@ func Follow(ctx context.Context, address string, w *world.World, isSet chan<- st
 	w.Update(func(state *world.State) { state.Reference = client.estimator.getFirstReference(world.ReadMonotonic()) })
 	close(isSet)
 	for ctx.Err() == nil {
-		client.probe(ctx, probeInterval)
+		interval := probeInterval
+		if w.GetState().Reference.Error > errorGoal {
+			interval = hurriedProbeInterval
+		}
+		client.probe(ctx, interval)
 		if now := world.ReadMonotonic(); now >= w.GetState().Reference.SlewEnd {
 			w.Update(func(state *world.State) {
 				state.Reference = client.estimator.getNextReference(state.Reference, now)
 				if state.GetPhase(state.Reference.GetTime(now)+int64(updateInterval)) == world.PhaseShow {
-					state.MaxClockError = max(state.MaxClockError, state.Reference.Error+state.HubClockError)
+					state.MaxClockError = max(state.MaxClockError, state.Reference.Error)
 				}
 			})
 		}
@@ -89,7 +97,7 @@ type prober struct {
 func (p *prober) isAccurate() bool {
 	count := p.estimator.sampleCount
 	return count >= maxInitialSamples ||
-		count >= minInitialSamples && p.estimator.getFirstReference(world.ReadMonotonic()).Error <= initialErrorGoal
+		count >= minInitialSamples && p.estimator.getFirstReference(world.ReadMonotonic()).Error <= errorGoal
 }
 
 func (p *prober) disconnect() {
@@ -99,7 +107,7 @@ func (p *prober) disconnect() {
 	}
 }
 
-// probe sends one probe and collects replies, including late ones, for interval.
+// probe sends one burst and collects replies, including late ones, for interval.
 // A failure only costs a sample: the coordinator may not have started yet, or be cut off.
 func (p *prober) probe(ctx context.Context, interval time.Duration) {
 	deadline := time.Now().Add(interval)
@@ -111,12 +119,16 @@ func (p *prober) probe(ctx context.Context, interval time.Duration) {
 		}
 		p.socket = socket
 	}
-	packet := binary.LittleEndian.AppendUint64([]byte(p.runID), uint64(world.ReadMonotonic()))
-	if _, err := p.socket.Write(append(packet, make([]byte, 8)...)); err != nil || p.socket.SetReadDeadline(deadline) != nil {
+	if p.socket.SetReadDeadline(deadline) != nil {
 		p.disconnect()
 		return
 	}
-	for buffer := make([]byte, 256); ; {
+	buffer := make([]byte, 256)
+	for sentCount := 0; ; sentCount++ {
+		if sentCount < burstSize && p.sendProbe() != nil {
+			p.disconnect()
+			return
+		}
 		size, err := p.socket.Read(buffer)
 		received := world.ReadMonotonic()
 		if err != nil {
@@ -126,4 +138,11 @@ func (p *prober) probe(ctx context.Context, interval time.Duration) {
 			p.estimator.addSample(int64(binary.LittleEndian.Uint64(timestamps)), int64(binary.LittleEndian.Uint64(timestamps[8:])), received)
 		}
 	}
+}
+
+func (p *prober) sendProbe() error {
+	packet := append([]byte(p.runID), make([]byte, timestampsSize)...)
+	binary.LittleEndian.PutUint64(packet[len(p.runID):], uint64(world.ReadMonotonic()))
+	_, err := p.socket.Write(packet)
+	return err
 }

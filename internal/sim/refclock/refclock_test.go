@@ -22,7 +22,7 @@ func TestErrorBoundHolds(t *testing.T) {
 		var reference world.Reference
 		var lastTime int64
 		for step := range int64(400) {
-			sent := step * int64(probeInterval)
+			sent := step * int64(hurriedProbeInterval)
 			arrival := sent + drawDelay(200*time.Microsecond)
 			now := arrival + drawDelay(1500*time.Microsecond)
 			if step < 200 || step >= 240 {

@@ -23,13 +23,6 @@ const (
 	// progressInterval is the period of the log line that says what the coordinator waits for.
 	progressInterval  = 5 * time.Second
 	maxListedProblems = 5
-
-	// The drain ends when every copy has an outcome. After a gateway was killed some never will, so it
-	// also ends when the totals have been readable and constant for quietDuration, or after drainTimeout.
-	quietDuration = 3 * time.Second
-	drainTimeout  = time.Minute
-	// finishTimeout limits the wait for other machines' results.
-	finishTimeout = 3 * time.Minute
 )
 
 func (m *Machine) getPhaseLead() int64 {
@@ -178,57 +171,4 @@ func (m *Machine) findLeader(ctx context.Context) (leader config.Name, err error
 		return leader != ""
 	})
 	return leader, err
-}
-
-// scheduleFinish waits until the uplink is idle after the show, and announces the finish phase.
-func (m *Machine) scheduleFinish(ctx context.Context) error {
-	if err := m.World.WaitForPhase(ctx, world.PhaseDrain); err != nil {
-		return err
-	}
-	m.options.Logger.Info("show has ended; draining the uplink")
-	drainCtx, cancel := context.WithTimeout(ctx, drainTimeout)
-	defer cancel()
-	var lastCount uint64
-	lastChange := time.Now()
-	err := pollUntil(drainCtx, func() bool {
-		readCtx, cancel := context.WithTimeout(drainCtx, time.Second)
-		defer cancel()
-		totals, err := m.API.GetTotals(readCtx, client.CurrentEvent)
-		if count := totals.Reports + totals.Dropped + totals.Refused; err != nil || count != lastCount {
-			lastCount, lastChange = count, time.Now()
-			return false
-		}
-		undrained := m.listMachines(func(status world.Status, isConnected bool) bool { return isConnected && !status.IsDrained })
-		return len(undrained) == 0 || time.Since(lastChange) >= quietDuration
-	})
-	if ctx.Err() != nil {
-		return context.Cause(ctx)
-	} else if err != nil {
-		m.options.Logger.Warn("totals are still changing or unreadable", "after", drainTimeout)
-	}
-	m.updateSchedule(func(schedule *world.Schedule, _ map[int]world.Leader) {
-		schedule.FinishStart = m.World.Now() + int64(localPhaseLead)
-	})
-	return nil
-}
-
-// scheduleStop waits until every connected machine has written its results, and announces the end.
-func (m *Machine) scheduleStop(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, finishTimeout)
-	defer cancel()
-	err := m.waitForProblems(ctx, "results", func() []string {
-		return m.listMachines(func(status world.Status, isConnected bool) bool { return isConnected && !status.IsFinished })
-	})
-	m.announceStop()
-	return err
-}
-
-// announceStop tells the other machines to stop, and gives them time to hear it.
-func (m *Machine) announceStop() {
-	m.updateSchedule(func(schedule *world.Schedule, _ map[int]world.Leader) { schedule.Stop = m.World.Now() })
-	ctx, cancel := context.WithTimeout(m.linkCtx, 2*stopTimeout)
-	defer cancel()
-	_ = pollUntil(ctx, func() bool { // A machine that misses the announcement has its own timeout.
-		return len(m.listMachines(func(_ world.Status, isConnected bool) bool { return isConnected })) == 1
-	})
 }

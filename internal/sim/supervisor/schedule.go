@@ -18,7 +18,6 @@ const injectionLead = 100 * time.Millisecond
 func (m *Machine) applyDecisions(schedule world.Schedule, leaders map[int]world.Leader) {
 	m.World.Update(func(state *world.State) {
 		state.Faults = append(state.Faults, deriveFaults(m.options.Scenario, state, schedule, leaders)...)
-		state.MaxClockError = max(state.MaxClockError, schedule.HubClockError)
 		state.Schedule, state.Leaders = schedule, leaders
 	})
 }

@@ -94,7 +94,7 @@ type State struct {
 	Leaders map[int]Leader `json:",omitempty"`
 	// Reference converts this machine's monotonic clock to reference time.
 	Reference Reference
-	// MaxClockError is the largest error bound of this machine's reference clock during the show, plus HubClockError.
+	// MaxClockError is the largest error bound of this machine's reference clock during the show.
 	MaxClockError time.Duration
 }
 
@@ -102,6 +102,9 @@ type State struct {
 func NewState() *State {
 	return &State{Schedule: Schedule{ShowStart: Never, ShowEnd: Never, FinishStart: Never, Stop: Never}}
 }
+
+// GetPlayErrorMargin bounds the error of comparing a time on this machine with venue time.
+func (s *State) GetPlayErrorMargin() time.Duration { return s.Reference.Error + s.HubClockError }
 
 // IsFaulty reports whether name is the target of an active node fault at the given time.
 func (s *State) IsFaulty(name config.Name, at int64) bool {
