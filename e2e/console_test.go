@@ -91,6 +91,8 @@ func (s *consoleSession) importVenue() {
 	s.click("#import-venue", "#confirm")
 	s.waitForText(".notice.critical", "502") // The line of the bad row.
 	s.chooseFile("#seats-file", "seats.csv", seats)
+	s.click("#check-venue")
+	s.waitForText("#venue-findings", "reach all 500 seats")
 	s.click("#import-venue", "#confirm")
 	s.waitForText("#sections", markupName)
 	s.waitForText("#ready-count", "of 500")

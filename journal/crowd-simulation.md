@@ -10,7 +10,7 @@ so a band driven by real timers would break the 20 ms window through the simulat
 ## Design
 
 A discrete-event simulation that trails real time, not a goroutine or a timer for each band. Packets are stamped
-on arrival; every 20 ms, those that have become usable are replayed one tile at a time. A band's timers fire
+on arrival; at each step, those that have become usable are replayed one tile at a time. A band's timers fire
 at their exact oscillator readings, in order with its packets. `TestPlaysDoNotDependOnStepTimes` gets identical plays
 from steps of 5 ms and of 300 ms.
 
@@ -30,7 +30,8 @@ four times, without sockets or the checker. AMD EPYC virtual machine shared with
 
 The second change is within the noise of that benchmark. Alone (`BenchmarkPropagateDownlink`, one run each) it takes a packet
 from 274 to 160 ns, which at about 100,000 packet-tiles a second is 0.01 core. Longer steps help, probably because each band's state
-is fetched half as often, but they double the clumping of reports and make the demo's picture skip frames.
+is fetched half as often, but they double the clumping of reports and make the demo's picture skip frames. The step later became
+one frame, 33 ms, the longest that does not.
 
 I expected the first change to remove most of the cost, since three of four tile receptions are repeats. It removed about
 an eighth: the firmware already rejects a duplicate in a few comparisons. What remains is flat, about a quarter each for beacons
@@ -52,3 +53,17 @@ and for plays, the rest in first receptions, the medium and parsing. No step all
   The crowd now restores the skipped slot.
 - A stalled simulation counted 1,381 scheduled reports where 896 were due. A skipped report does not update the firmware's
   time of last report, so a clock correction gave the same slot again. A skipped slot now advances by one interval.
+- Reports more than 500 ms behind real time were first skipped. Three of fifty chaos runs then sent only 91 to 95% and were invalid;
+  in the one I read, all four crowds had stalled while the cluster recovered. They now catch up for 3 s, half of what a gateway's queue holds at four times the arena's rate.
+
+## Uplink collisions in the rejoin storm
+
+The arena for 14 s with `noise`, gateway 7 down from 3 to 6 s, and 8,000 bands rebooting in a burst at 6 s. One run each.
+
+| `uplink_channels` | Copies a second | Copies a report | Copies in the storm's second | Worst lag | Violations |
+|---|---|---|---|---|---|
+| 0 | 199,864 | 9.0 | 249,159 | 96 ms | 0 |
+| 8 | 133,989 | 6.7 | 123,414 | 94 ms | 0 |
+
+With collisions the storm lowers the hub's load, because the burst destroys its own reports and its neighbours' on air.
+That is why the default has none: it is the harsher case for the hub.

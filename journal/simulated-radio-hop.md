@@ -21,7 +21,7 @@ These were compared by reasoning; only the last was built.
 
 Every message in either direction carries its send time. Arrival minus send time is an upper bound on the
 clock offset in that direction; each end keeps its tightest, widened at 500 ppm. The gateway includes its bound in
-each downlink message. No probe traffic is needed, because messages already flow 30 to 50 times a second each way.
+each downlink message. No probe traffic is needed, because messages already flow several times a second each way.
 
 A packet is usable at the later of its scheduled end and its real arrival. The receiver rule uses the scheduled
 interval, so that a bunch of late packets does not collide with itself. Beacons get the real delay as a correction,
@@ -35,11 +35,33 @@ and half the best round trip as added error.
 - `TestBandsDriftWithoutBeaconsAndThenSkip`: without beacons the true error grows past 8 ms before bands stop,
   so true time does not leak into them.
 
+## Making the hop cheap
+
+The first version used one TCP connection and a goroutine that stamped each message as it read it. It worked, and `perf` showed that
+the sockets cost more than the bands. Simulating bands was 38% of a crowd's CPU; most of the rest was being woken, 2,000 times a second.
+In gateways 22% was Go's `sysmon` thread, which every ordinary system call wakes, and 25% was the scheduler looking for work.
+Under load the reader was also up to 60 ms late, which cost frames that the hub had delivered on time.
+
+Now packets travel in datagrams that the kernel stamps, a crowd polls its sockets once a step outside Go's poller, and both ends
+use raw non-blocking system calls. TCP timestamps would have been simpler, but TCP merges queued segments and keeps only the newest stamp.
+The step grew from 20 to 33 ms in the same change, and I did not measure the parts separately.
+
+The arena for 12 s with `noise`, on seven cores of a busy shared machine, three runs each (two of the pairs back to back):
+
+| | Crowds, CPU seconds | Gateways, CPU seconds | Largest hop error, first crowd listed |
+|---|---|---|---|
+| A reader for each connection | 16.9, 16.9, 17.3 | 21.8, 21.5, 21.0 | 456, 318, 350 µs |
+| Polled and stamped by the kernel | 11.3, 11.9, 11.0 | 16.7, 18.2, 15.7 | 49, 50, 49 µs |
+
+The first million-band run then showed that between virtual machines a packet costs about 100 µs of CPU. A gateway wrote outcomes
+to every crowd for every reply of twelve aggregators. Remote links now pass `MSG_MORE`, so that outcomes ride in the next packet, and send
+reports every third step. With 240 writes a second for about 3 s, one link's stream went from 875 segments to 99 (`TCP_INFO`, one run).
+Holding outcomes in the process would have saved the system calls too, but a kill would erase them; the kernel sends them as it closes the socket.
+
 ## Related choices
 
-- **TCP, not datagrams.** Outcomes must not be lost, and datagram loss on a wired network would be loss that the scenario did not ask for.
-  Writes never block, so a paused gateway cannot stall a crowd. A failed write does not close the socket, since the reader
-  must still drain what a killed gateway wrote.
+- **Reports and outcomes stay on TCP.** Losing one would look like a violation. Writes never block, so a paused gateway cannot stall
+  a crowd. A failed write does not close the socket, since the reader must still drain what a killed gateway wrote.
 - **A gateway needs no seat map.** Crowds subscribe to tiles, and the gateway learns each band's crowd from its reports.
   This also follows a band whose address changes.
 - **Uplink collisions are resolved at the gateway.** Resolving them in each crowd would be simpler, but a gateway at the arena

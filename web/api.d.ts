@@ -39,7 +39,10 @@ declare namespace API {
     low_battery: number; pending: number; ready: number; played_percent: number;
   }
   interface Survey { total: SurveyCounts; sections: (SurveyCounts & { section: string })[] }
-  interface Binding { band_id: number; section: string; row: string; seat: string; pending?: boolean }
+  interface Seat { section: string; row: string; seat: string; band_id?: number }
+  interface Binding extends Seat { band_id: number }
+  interface Finding { seat_count: number; examples: Seat[] }
+  interface VenueReport { seat_count: number; duplicate_positions: Finding; coverage?: { uncovered: Finding; single_gateway: Finding } }
 
   interface Layer { effect?: string; params?: Record<string, unknown>; sections?: string[]; opacity?: number; blend?: string }
   interface Cue extends Layer {

@@ -8,7 +8,7 @@ import (
 	"github.com/serinth-live/serinth/radio"
 )
 
-// maxReplaysPerStep paces a replay to one gateway at 400,000 copies a second, so that it leaves room
+// maxReplaysPerStep paces a replay to one gateway at 240,000 copies a second, so that it leaves room
 // on the link for live reports.
 const maxReplaysPerStep = 8000
 

@@ -11,6 +11,7 @@ const maxNoticeCount = 3;
 function showNotice(message, severity) {
   const notices = getElement("notices");
   const notice = createElement("p", { className: `notice ${severity}`, onclick: () => notice.remove() }, message);
+  [...notices.children].find((earlier) => earlier.textContent === message)?.remove();
   notices.append(notice);
   if (notices.children.length > maxNoticeCount) notices.firstElementChild?.remove();
   setTimeout(() => notice.remove(), noticeDurationsMs[severity]);
@@ -40,13 +41,17 @@ export function handleClick(id, action) {
   button.addEventListener("click", () => runExclusively(button, action));
 }
 
-/** Passes action the text of the form's named fields. @param {string} id @param {(fields: Record<string, string>) => Promise<string | void>} action */
+/** Returns the text of a form's named fields. A checkbox is present only if it is checked. @param {string} id */
+export function readFields(id) {
+  return Object.fromEntries([...new FormData(getElement(id, HTMLFormElement))].map(([name, value]) => [name, String(value).trim()]));
+}
+
+/** Passes action the form's fields. @param {string} id @param {(fields: Record<string, string>) => Promise<string | void>} action */
 export function handleSubmit(id, action) {
   const form = getElement(id, HTMLFormElement);
   form.addEventListener("submit", (event) => {
     event.preventDefault();
-    const fields = Object.fromEntries([...new FormData(form)].map(([name, value]) => [name, String(value).trim()]));
-    runExclusively(form, () => action(fields));
+    runExclusively(form, () => action(readFields(id)));
   });
 }
 
@@ -84,14 +89,32 @@ export async function downloadFile(path, fileName, method) {
   setTimeout(() => URL.revokeObjectURL(href), 60_000);
 }
 
-/** Returns the bytes of the chosen file in base64, so that only the hub interprets its encoding. @param {string} id @returns {Promise<string>} */
-export function readChosenFile(id) {
-  const file = getElement(id, HTMLInputElement).files?.[0];
+/**
+ * Returns a JSON body with the keys of values and, in base64, the file chosen in each input, whose encoding only the hub interprets.
+ * It converts in slices, because converting a million seats at once would freeze the page for a second.
+ * @param {Record<string, string>} inputIDs by key
+ * @param {object} values at least one
+ */
+export async function encodeUpload(inputIDs, values) {
+  const sliceSize = 3 << 18; // A multiple of three bytes has no padding.
+  /** @type {BlobPart[]} */
+  const parts = ["{"];
+  for (const [key, id] of Object.entries(inputIDs)) {
+    const file = getElement(id, HTMLInputElement).files?.[0];
+    if (!file) throw new Error("Choose every file first");
+    parts.push(`"${key}":"`);
+    for (let start = 0; start < file.size; start += sliceSize) parts.push(new Blob([await readBase64(file.slice(start, start + sliceSize))]));
+    parts.push('",');
+  }
+  return new Blob([...parts, JSON.stringify(values).slice(1)], { type: "application/json" });
+}
+
+/** @param {Blob} blob one without a media type @returns {Promise<string>} */
+function readBase64(blob) {
   return new Promise((resolve, reject) => {
-    if (!file) return reject(new Error("Choose a file first"));
     const reader = new FileReader();
-    reader.onload = () => resolve(String(reader.result).split(",")[1] ?? "");
-    reader.onerror = () => reject(reader.error);
-    reader.readAsDataURL(file.slice()); // A slice has no media type, which could contain a comma.
+    reader.onload = () => resolve(String(reader.result).split(",")[1]);
+    reader.onerror = () => reject(new Error("The file has changed or cannot be read. Choose it again."));
+    reader.readAsDataURL(blob);
   });
 }

@@ -15,9 +15,9 @@ export function formatMilliseconds(milliseconds) {
   return `${milliseconds > 0 && milliseconds < 10 ? milliseconds.toFixed(2) : formatCount(milliseconds)} ms`;
 }
 
-/** @param {API.Binding} binding */
+/** Names a seat, or a band in a standing zone. @param {API.Seat} seat */
 export function formatSeat({ section, row, seat, band_id: bandID }) {
-  return row || seat ? [section, row && `row ${row}`, seat && `seat ${seat}`].filter(Boolean).join(" · ") : `${section} · band ${bandID}`;
+  return [section, row && `row ${row}`, seat && `seat ${seat}`, !row && !seat && bandID && `band ${bandID}`].filter(Boolean).join(" · ");
 }
 
 /** @param {API.Event} event */

@@ -18,6 +18,8 @@ export const bulkOptions = { hedgeDelayMs: 120_000, timeoutMs: 120_000 };
 
 let origins = [location.origin];
 let currentOrigin = location.origin;
+/** A function for each unfinished request that makes it fail. @type {Set<() => void>} */
+const pendingRequests = new Set();
 
 /** A reply whose status is not a success. */
 export class ResponseError extends Error {
@@ -56,7 +58,8 @@ export async function fetchOnce(url, init = {}) {
   const token = getToken();
   const response = await fetch(url, { ...init, cache: "no-store", headers: { ...init.headers, Authorization: `Bearer ${token}` } });
   if (response.ok) return response;
-  if (response.status === 401) requestToken(token);
+  // The demo's own paths, which are the only relative ones, also refuse a valid reader token.
+  if (response.status === 401 && !url.startsWith("/")) requestToken(token);
   /** @type {{detail?: string, errors?: {location?: string, message: string}[]}} */
   const problem = await response.json().catch(() => ({}));
   const causes = (problem.errors ?? []).map((cause) => [cause.location, cause.message].filter(Boolean).join(": "));
@@ -93,7 +96,10 @@ function sendRequest(path, options, readBody) {
   let timeoutTimer = 0;
   /** @type {Error} */
   let failure = new Error("No hub answered");
+  let cancel = () => {};
   return new Promise((resolve, reject) => {
+    cancel = () => reject(failure);
+    pendingRequests.add(cancel);
     const startAttempt = () => {
       clearTimeout(hedgeTimer);
       const origin = startedCount < maxAttemptCount && !controller.signal.aborted && idleOrigins.shift();
@@ -110,13 +116,19 @@ function sendRequest(path, options, readBody) {
         setTimeout(startAttempt, startedCount < origins.length ? 0 : retryDelayMs);
       });
     };
-    timeoutTimer = setTimeout(() => reject(failure), options.timeoutMs);
+    timeoutTimer = setTimeout(cancel, options.timeoutMs);
     startAttempt();
   }).finally(() => {
     clearTimeout(hedgeTimer);
     clearTimeout(timeoutTimer);
+    pendingRequests.delete(cancel);
     controller.abort();
   });
+}
+
+/** Frees the browser's connections, all of which can be waiting for a cluster that has no quorum. */
+export function cancelRequests() {
+  for (const cancel of pendingRequests) cancel();
 }
 
 /** @param {string} path @param {RequestOptions} [options] @returns {Promise<any>} */

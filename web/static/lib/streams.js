@@ -4,6 +4,8 @@ import { fetchOnce, getCurrentOrigin, leaveOrigin } from "./hubs.js";
 
 // Hubs write at least twice a second, so this much silence means a paused or unreachable hub.
 const silenceTimeoutMs = 2000;
+// A stream is given less time once other requests have left its hub.
+const abandonedTimeoutMs = 200;
 const frameHeaderSize = 12;
 
 /**
@@ -14,22 +16,24 @@ const frameHeaderSize = 12;
 async function readStream(path, handleChunk) {
   const origin = getCurrentOrigin();
   const controller = new AbortController();
-  const startTimer = () => setTimeout(() => controller.abort(new Error("The hub stopped sending")), silenceTimeoutMs);
-  let timer = startTimer();
+  let receivedAt = performance.now();
+  const timer = setInterval(() => {
+    const timeoutMs = origin === getCurrentOrigin() ? silenceTimeoutMs : abandonedTimeoutMs;
+    if (performance.now() - receivedAt > timeoutMs) controller.abort(new Error("The hub stopped sending"));
+  }, abandonedTimeoutMs);
   try {
     const response = await fetchOnce(origin + path, { signal: controller.signal });
     for (const reader = response.body?.getReader(); ; ) {
       const chunk = (await reader?.read())?.value;
       if (!chunk) throw new Error("The hub ended the stream");
-      clearTimeout(timer);
+      receivedAt = performance.now();
       if (!handleChunk(chunk)) return;
-      timer = startTimer();
     }
   } catch (error) {
     leaveOrigin(origin);
     throw error;
   } finally {
-    clearTimeout(timer);
+    clearInterval(timer);
     controller.abort();
   }
 }

@@ -1,6 +1,6 @@
 // Readiness before doors, the bands' mode, and their bindings to seats.
 
-import { confirmAction, downloadFile, handleClick, handleSubmit, readChosenFile, runAction } from "../lib/actions.js";
+import { confirmAction, downloadFile, encodeUpload, handleClick, handleSubmit, runAction } from "../lib/actions.js";
 import { getElement, handleButtonGroup, setFigures, setRows, setSelectedButton, setText } from "../lib/dom.js";
 import { formatCount, formatSeat } from "../lib/format.js";
 import { bulkOptions, readJSON, sendCommand } from "../lib/hubs.js";
@@ -71,7 +71,7 @@ handleSubmit("swap-form", async (fields) =>
 handleSubmit("bulk-bind-form", async (fields) => {
   const isReplacing = "replace_all" in fields;
   if (isReplacing && !(await confirmAction("Replace all bindings", "Every band that the file does not list loses its seat."))) return;
-  const { bound } = await sendCommand("POST", "/v1/bindings", { csv: await readChosenFile("bindings-file"), replace_all: isReplacing }, bulkOptions);
+  const { bound } = await sendCommand("POST", "/v1/bindings", await encodeUpload({ csv: "bindings-file" }, { replace_all: isReplacing }), bulkOptions);
   refreshPending();
   refreshSurvey();
   return `Bound ${formatCount(bound)} bands`;

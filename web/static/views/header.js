@@ -3,7 +3,7 @@
 import { confirmAction, handleClick } from "../lib/actions.js";
 import { createElement, getElement, setText, updateChildren } from "../lib/dom.js";
 import { formatError, formatEvent } from "../lib/format.js";
-import { sendCommand } from "../lib/hubs.js";
+import { cancelRequests, sendCommand } from "../lib/hubs.js";
 import { pollErrors } from "../lib/poll.js";
 import { cluster, events, playback, refreshCluster, view } from "./state.js";
 
@@ -26,7 +26,7 @@ function showSelectedView() {
 function describeFailedReads() {
   const errors = pollErrors.get();
   if (errors.has("cluster health")) return `Connection lost, so this page is out of date. ${formatError(errors.get("cluster health"))}`;
-  return errors.size === 0 ? "" : `Out of date: ${[...errors.keys()].join(", ")}. ${formatError(errors.values().next().value)}`;
+  return errors.size === 0 ? "" : `Out of date: ${[...errors.keys()].join(", ")} (${formatError(errors.values().next().value)})`;
 }
 
 function showStatus() {
@@ -50,7 +50,11 @@ async function switchEvacuation() {
     ? await confirmAction("Release evacuation", "The bands return to the show.")
     : await confirmAction("Evacuate", "Every band shows steady white, whatever else is playing, until you release it.");
   if (!isConfirmed) return;
-  await sendCommand("PUT", "/v1/evacuation", evacuation?.on ? { on: false, id: evacuation.id } : { on: true });
+  if (!evacuation?.on) cancelRequests();
+  /** @type {API.Evacuation} */
+  const confirmed = await sendCommand("PUT", "/v1/evacuation", evacuation?.on ? { on: false, id: evacuation.id } : { on: true });
+  const current = cluster.get();
+  if (current) cluster.set({ ...current, evacuation: confirmed });
   refreshCluster();
 }
 

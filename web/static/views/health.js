@@ -1,8 +1,17 @@
 // The state of every hub, aggregator, shard and gateway.
 
-import { createBadge, createElement, setRows } from "../lib/dom.js";
+import { createBadge, createElement, getElement, setRows, setText } from "../lib/dom.js";
 import { formatCount, formatMilliseconds, frameRate } from "../lib/format.js";
 import { cluster, venue, view } from "./state.js";
+
+// A table of several hundred changing rows would keep the browser, and so the GO button, busy.
+const maxGatewayRowCount = 100;
+const gatewayFilter = getElement("gateway-filter", HTMLInputElement);
+
+/** @param {API.Node} node */
+function getGatewayID(node) {
+  return venue.get()?.gateways?.[Number(node.name.split("/")[1])]?.id;
+}
 
 /** @param {API.Node} node */
 function isHealthy(node) {
@@ -29,7 +38,7 @@ function formatDuration(value, millisecondsPerUnit) {
 function describeGateway(node) {
   const { feeds, buffered_frame_count: frameCount, clock_error_ns: clockError, missing_tile_packets: missingCount, uplink } = getDetails(node);
   return [
-    node.name, venue.get()?.gateways?.[Number(node.name.split("/")[1])]?.id, createState(node), feeds?.join(", "),
+    node.name, getGatewayID(node), createState(node), feeds?.join(", "),
     formatDuration(frameCount, 1000 / frameRate), formatDuration(clockError, 1e-6), formatCount(missingCount),
     formatMilliseconds(uplink?.oldest_queued_ms), ...[uplink?.queued, uplink?.dropped, uplink?.refused].map(formatCount),
   ];
@@ -52,8 +61,13 @@ function showHealth() {
     const upCount = replicas.filter((name) => upNames.has(name)).length;
     return [String(index), leader || createBadge("no leader", "critical"), createBadge(`${upCount} of ${replicas.length} up`, upCount === replicas.length ? "good" : "warning")];
   }));
-  setRows("gateways", listNodes("gateway").sort((a, b) => Number(isHealthy(a)) - Number(isHealthy(b))).map(describeGateway));
+  const gateways = listNodes("gateway")
+    .filter((node) => `${node.name} ${getGatewayID(node)}`.toLowerCase().includes(gatewayFilter.value.trim().toLowerCase()))
+    .sort((a, b) => Number(isHealthy(a)) - Number(isHealthy(b)));
+  setRows("gateways", gateways.slice(0, maxGatewayRowCount).map(describeGateway));
+  setText("gateway-overflow", gateways.length > maxGatewayRowCount ? `The first ${maxGatewayRowCount} of ${formatCount(gateways.length)} gateways` : "");
 }
 
 cluster.subscribe(showHealth);
 view.subscribe(showHealth);
+gatewayFilter.addEventListener("input", showHealth);

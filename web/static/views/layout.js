@@ -12,6 +12,7 @@ import { cluster, survey, surveyOptions, venue } from "./state.js";
 const maxPointCount = 100_000;
 // Every pixel is copied for each frame, so a very dense screen is not used in full.
 const maxPixelRatio = 1.5;
+const maxLargeMarkerCount = 100;
 
 /**
  * @typedef {object} Layout every stride-th seat of one version of the venue
@@ -48,6 +49,7 @@ function fitSeatMap() {
   const gateways = current.venue.gateways ?? [];
   const map = new SeatMap(canvas, current.positions, gateways, { width: viewport.clientWidth * ratio, height: viewport.clientHeight * ratio });
   canvas.style.width = `${canvas.width / ratio}px`;
+  getElement("gateway-markers").style.setProperty("--size", gateways.length > maxLargeMarkerCount ? "4px" : "7px");
   getElement("gateway-markers").replaceChildren(...gateways.map((gateway, index) => {
     const { x, y } = map.locatePoint(gateway);
     const marker = createElement("i", { title: `gateway/${index} (${gateway.id})` });

@@ -5,10 +5,10 @@ import { createElement, getElement, handleButtonGroup, updateChildren } from "..
 import { fetchOnce, ResponseError } from "../lib/hubs.js";
 import { startPolling } from "../lib/poll.js";
 import { pictureSource } from "./picture.js";
-import { view } from "./state.js";
+import { cluster, view } from "./state.js";
 
 const panel = getElement("simulation");
-let isRealCluster = false;
+let isUnavailable = false;
 
 /** @param {string} path @param {string} method */
 async function requestFaults(path, method) {
@@ -23,12 +23,12 @@ startPolling("simulated failures", 1000, async () => {
   try {
     await requestFaults("/simulation/faults", "GET");
   } catch (error) {
-    isRealCluster = error instanceof ResponseError && error.status === 404;
+    isUnavailable = error instanceof ResponseError && error.status < 500;
     if (!panel.hidden) throw error;
     return;
   }
   if (panel.hidden) pictureSource.set("bands");
   panel.hidden = getElement("bands-source").hidden = false;
-}, () => !isRealCluster && view.get() === "live");
+}, () => !isUnavailable && cluster.get() !== undefined && view.get() === "live");
 
 handleButtonGroup("faults", (name) => runAction(() => requestFaults(`/simulation/faults/${encodeURIComponent(name)}`, "POST")));

@@ -1,5 +1,6 @@
 // The hub's state that more than one view shows.
 
+import { formatError } from "../lib/format.js";
 import { readJSON, readOptionalJSON, sendCommand, setHubs } from "../lib/hubs.js";
 import { startPolling } from "../lib/poll.js";
 import { Signal } from "../lib/signal.js";
@@ -28,6 +29,8 @@ let finishedCommandCount = 0;
 export async function sendPlaybackCommand(method, name, body) {
   try {
     playback.set(await sendCommand(method, `/v1/playback/${name}`, body));
+  } catch (error) {
+    throw new Error(`${name.toUpperCase()}: ${formatError(error)}`, { cause: error });
   } finally {
     finishedCommandCount++;
   }
@@ -38,7 +41,7 @@ export const refreshCluster = startPolling("cluster health", 1000, async () => {
   const current = await readJSON("/v1/cluster");
   setHubs(current);
   cluster.set(current);
-  if (current.venue_version > (venue.get()?.version ?? 0)) venue.set(await readJSON("/v1/venue"));
+  if (current.venue_version > 0 && current.venue_version !== venue.get()?.version) venue.set(await readJSON("/v1/venue"));
 });
 
 export const refreshPlayback = startPolling("playback", 200, async () => {
