@@ -61,6 +61,7 @@ func (f *simFlags) startMachine(cmd *cobra.Command) (*supervisor.Machine, error)
 	f.options.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: f.logLevel, ReplaceAttr: shortenLogTime}))
 	options := f.options
 	f.options.Venue = nil // The machine releases its own reference once the venue is loaded.
+	cmd.SetContext(endWithGoRun(cmd.Context()))
 	machine, err := supervisor.Start(cmd.Context(), options)
 	if errors.Is(err, supervisor.ErrBadOptions) {
 		return nil, exitError{exitCodeBadInput, err}
