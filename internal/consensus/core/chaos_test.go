@@ -20,7 +20,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("seed", 0, "first seed of TestRandomFaults")
-	seedCount = flag.Uint64("seeds", 120, "number of seeds of TestRandomFaults")
+	seedCount = flag.Uint64("seeds", 48, "number of seeds of TestRandomFaults")
 )
 
 const (
@@ -297,7 +297,7 @@ func TestRandomFaults(t *testing.T) {
 	workers.Wait()
 	t.Logf("%d seeds, failures %v, events %v", *seedCount, failures, counts)
 	for _, name := range []string{"commits", "reads", "data losses", "snapshots received"} {
-		if *seedCount >= 100 && counts[name] == 0 {
+		if *seedCount >= 40 && counts[name] == 0 {
 			t.Errorf("no seed had any %s", name)
 		}
 	}

@@ -57,7 +57,7 @@ func TestSingleFault(t *testing.T) {
 	for _, test := range []struct {
 		name       string
 		inject     func(n *simulatedNode)
-		maxStallMS time.Duration
+		maxStallMS int
 	}{
 		{"kill", func(n *simulatedNode) { n.stopProcess(false) }, 80},
 		{"power loss", func(n *simulatedNode) { n.stopProcess(true) }, 250},
@@ -92,7 +92,7 @@ func TestSingleFault(t *testing.T) {
 					s.runUntil("the preferred leaders lead again", 10*time.Second, s.hasPreferredLeaders)
 				})
 			}
-			checkStalls(t, stalls, test.maxStallMS*time.Millisecond)
+			checkStalls(t, stalls, time.Duration(test.maxStallMS)*time.Millisecond)
 		})
 	}
 }

@@ -1,0 +1,171 @@
+package core_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/serinth-live/serinth/internal/consensus/core"
+	"github.com/serinth-live/serinth/internal/consensus/logstore/memoryfs"
+)
+
+// In these scripts the history's checks do most of the asserting: a lost entry diverges at the next commit or read.
+
+func (n *simulatedNode) restartWithDisk(disk *memoryfs.FS) {
+	n.stopProcess(true)
+	n.disk, n.hasLostData = disk, true
+	n.startProcess()
+}
+
+func (n *simulatedNode) getStatus() core.Status { return n.process.machines[0].status }
+
+func (s *simulation) checkAllRead() {
+	s.waitForCommit(0, 5*time.Second)
+	for _, n := range s.nodes[1:] {
+		s.waitForRead(n, 0, 5*time.Second)
+	}
+}
+
+// checkNoLeader requires that none of nodes leads for two seconds.
+func (s *simulation) checkNoLeader(t *testing.T, nodes ...*simulatedNode) {
+	t.Helper()
+	for range 200 {
+		s.runFor(10 * time.Millisecond)
+		if slices.ContainsFunc(nodes, func(n *simulatedNode) bool { return n.getStatus().IsLeader }) {
+			t.Fatalf("expected no leader:%s", s.describeNodes())
+		}
+	}
+}
+
+func TestPowerCutOfAllNodesLosesNoAcknowledgedEntry(t *testing.T) {
+	runScript(t, func() {
+		s := startSteadyCluster(1, 1)
+		s.repeatAction(time.Millisecond, time.Hour, func() { s.nodes[1+s.random.IntN(3)].proposeValue(0, nil) })
+		for range 20 {
+			s.runFor(s.drawDuration(20 * time.Millisecond))
+			for _, n := range s.nodes[1:] {
+				n.stopProcess(true)
+				s.schedule(s.drawDuration(100*time.Millisecond), n.startProcess)
+			}
+			s.checkAllRead()
+		}
+	})
+}
+
+// Nodes A and B commit while C is paused. B then loses power, or its disk, and A is paused.
+func TestEntryOnOnlyAPausedNodeIsNotLost(t *testing.T) {
+	for _, diskKind := range []string{"kept", "stale", "empty"} {
+		t.Run(diskKind, func(t *testing.T) {
+			runScript(t, func() {
+				s := startSteadyCluster(1, 1)
+				a, b, c := s.nodes[1], s.nodes[2], s.nodes[3]
+				disks := map[string]*memoryfs.FS{"stale": b.disk.CopyAfterPowerLoss(s.random), "empty": memoryfs.New()}
+				s.links[a.id][c.id].blockedUntil, c.pausedUntil = s.now+2*time.Second, s.now+100*time.Millisecond
+				s.waitForCommit(0, 50*time.Millisecond)
+				a.pausedUntil, disks["kept"] = s.now+3*time.Second, b.disk.CopyAfterPowerLoss(s.random)
+				b.restartWithDisk(disks[diskKind])
+				s.checkNoLeader(t, b, c)
+				if status := b.getStatus(); status.IsCaughtUp || !slices.Equal(status.MissingVoters, []core.NodeID{a.id}) {
+					t.Errorf("status of B is %+v, expected it to wait for A", status)
+				}
+				s.checkAllRead()
+			})
+		})
+	}
+}
+
+// The leader gets an acknowledgement from a follower that then loses its disk. A second follower answers that follower's
+// probe, and only then receives the entry, which commits. The leader loses its disk before it answers.
+func TestEntrySurvivesTwoLostDisksAmongFive(t *testing.T) {
+	runScript(t, func() {
+		s := newSimulation(1, 5, 1, core.Membership{Voters: []core.NodeID{1, 2, 3, 4, 5}})
+		s.runUntil("node 1 leads", 5*time.Second, s.hasPreferredLeaders)
+		s.runFor(200 * time.Millisecond)
+		leader, lost, delayed := s.nodes[1], s.nodes[2], s.nodes[3]
+		leaderBackup, lostBackup := leader.disk.CopyAfterPowerLoss(s.random), lost.disk.CopyAfterPowerLoss(s.random)
+		s.isDropped = func(from core.NodeID, envelope core.Envelope) bool {
+			if envelope.Probe != nil {
+				return from == leader.id || envelope.Peer == leader.id
+			}
+			return envelope.Raft.GetType() == pb.MsgApp && (envelope.Peer > delayed.id || envelope.Peer == lost.id && lost.hasLostData)
+		}
+		s.links[leader.id][delayed.id].heldUntil = s.now + 60*time.Millisecond
+		isCommitted := false
+		leader.proposeValue(0, func() { isCommitted = true })
+		s.runFor(10 * time.Millisecond)
+		lost.restartWithDisk(lostBackup)
+		s.runFor(10 * time.Millisecond)
+		s.links[delayed.id][lost.id].blockedUntil = s.now + 3*time.Second
+		s.runUntil("the entry commits", time.Second, func() bool { return isCommitted })
+		s.forEachLink(delayed.id, false, func(l *link) { l.blockedUntil = s.now + 3*time.Second })
+		leader.restartWithDisk(leaderBackup)
+		s.isDropped = nil
+		s.checkNoLeader(t, leader, lost, s.nodes[4], s.nodes[5])
+		s.checkAllRead()
+	})
+}
+
+func TestQuorumOfEmptyDisksWaitsForRebuild(t *testing.T) {
+	runScript(t, func() {
+		s := startSteadyCluster(1, 1)
+		s.checkAllRead()
+		s.nodes[1].restartWithDisk(memoryfs.New())
+		s.nodes[2].restartWithDisk(memoryfs.New())
+		s.checkNoLeader(t, s.nodes[1:]...)
+		survivor := s.nodes[3].process
+		survivor.runCall(func() {
+			if err := survivor.core.RebuildGroup(0, core.Position{Term: 2, Index: 1000}); err == nil {
+				t.Error("a rebuild in a term that is already used succeeded")
+			}
+			if err := survivor.core.RebuildGroup(0, core.Position{Term: 1000, Index: 1000}); err != nil {
+				t.Error(err)
+			}
+			survivor.core.SetTargetMembership(0, s.history[0].initial)
+		})
+		s.checkAllRead()
+		s.runUntil("all three vote again", time.Second, func() bool { return len(s.nodes[1].getStatus().Membership.Voters) == 3 })
+	})
+}
+
+func TestLearnerStartsWhileAVoterIsDown(t *testing.T) {
+	runScript(t, func() {
+		s := newSimulation(1, 4, 1, core.Membership{Voters: []core.NodeID{1, 2, 3}, Learners: []core.NodeID{4}})
+		s.checkAllRead()
+		s.nodes[3].stopProcess(true)
+		s.nodes[4].restartWithDisk(memoryfs.New())
+		s.waitForRead(s.nodes[4], 0, time.Second)
+	})
+}
+
+func TestOverrideStartsWithoutAMissingVoter(t *testing.T) {
+	runScript(t, func() {
+		s := startSteadyCluster(1, 1)
+		s.checkAllRead()
+		for _, n := range s.nodes[1:] {
+			n.stopProcess(true)
+		}
+		s.nodes[1].startProcess()
+		s.nodes[2].startProcess()
+		s.checkNoLeader(t, s.nodes[1:3]...)
+		for _, n := range s.nodes[1:3] {
+			n.process.runCall(func() { n.process.core.OverrideRecovery(0) })
+		}
+		s.waitForRead(s.nodes[2], 0, time.Second)
+	})
+}
+
+func TestOutdatedTargetDoesNotUndoAChange(t *testing.T) {
+	runScript(t, func() {
+		s := startSteadyCluster(1, 1)
+		leader := s.nodes[1]
+		leader.process.core.SetTargetMembership(0, core.Membership{Voters: []core.NodeID{1, 2}, Version: 2})
+		s.runFor(time.Second)
+		leader.process.core.SetTargetMembership(0, core.Membership{Voters: []core.NodeID{1, 2, 3}, Version: 1})
+		s.runFor(time.Second)
+		if actual := leader.getStatus().Membership; !slices.Equal(actual.Voters, []core.NodeID{1, 2}) || len(actual.Learners) > 0 {
+			t.Errorf("membership is %+v, expected only the voters 1 and 2", actual)
+		}
+	})
+}
