@@ -18,7 +18,10 @@ import (
 // MaxCallSize is the largest encoded request of [Call].
 const MaxCallSize = 64 << 20
 
-const maxErrorSize = 4096
+const (
+	maxErrorSize           = 4096
+	maxCallConnectionCount = 32
+)
 
 // callDecoding lifts the element limits, since MaxCallSize already bounds a request. Its options are valid constants.
 var callDecoding, _ = cbor.DecOptions{MaxArrayElements: math.MaxInt32, MaxMapPairs: math.MaxInt32}.DecMode()
@@ -50,7 +53,9 @@ type peerKey struct{}
 
 func (e *Endpoint) newHTTPClient() *http.Client {
 	return &http.Client{Transport: &http.Transport{
-		MaxIdleConnsPerHost: 16,
+		// A cancelled call costs its connection. The limit keeps retries to a slow peer from becoming a storm of handshakes.
+		MaxConnsPerHost:     maxCallConnectionCount,
+		MaxIdleConnsPerHost: maxCallConnectionCount,
 		DisableCompression:  true,
 		DialTLSContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
 			peer, _ := ctx.Value(peerKey{}).(config.Member)
