@@ -3,8 +3,13 @@ package e2e
 import (
 	"context"
 	"fmt"
+	"io"
 	"math/rand/v2"
+	"net/http"
+	"os"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,6 +21,7 @@ import (
 	"github.com/serinth-live/serinth/internal/sim/crowd"
 	"github.com/serinth-live/serinth/internal/sim/scenario"
 	"github.com/serinth-live/serinth/internal/sim/simtest"
+	"github.com/serinth-live/serinth/internal/sim/supervisor"
 	"github.com/serinth-live/serinth/radio"
 )
 
@@ -61,9 +67,10 @@ func listFrameNumbers(picture []byte) (numbers []radio.Color) {
 	return numbers
 }
 
-// BenchmarkLiveInput sends 365 universes at 44 Hz to the arena, and watches the simulated bands for 15 s,
-// during which one hub suffers a fault. Latency runs from the sending of a source frame to the last play time
-// before most bands are seen to show it, so a slow observer can only add a frame. Use -benchtime 1x.
+// BenchmarkLiveInput sends 365 universes at 44 Hz to the arena for 15 s, during which one input hub suffers a
+// fault. Latency runs from the sending of a source frame to the play time of the frame that hub 2 renders
+// from it. The simulated crowd's picture lags by up to a frame, so it shows only whether bands follow: its
+// longest still is accurate to about a frame. Use -benchtime 1x.
 func BenchmarkLiveInput(b *testing.B) {
 	for _, event := range []scenario.Event{
 		{Action: "none"},
@@ -93,7 +100,8 @@ func measureLiveInput(b *testing.B, event scenario.Event) {
 		})
 	}
 	const duration = 15 * time.Second
-	latencies, gaps := watchBands(b, cluster, source, duration)
+	worker.Go(func() { b.ReportMetric(findLongestStill(ctx, cluster).Seconds()*1000, "longest-still-ms") })
+	latencies := watchOutput(b, cluster, source, duration)
 	stopSource()
 	worker.Wait()
 	time.Sleep(time.Second) // The hubs' status is up to 250 ms old.
@@ -104,34 +112,75 @@ func measureLiveInput(b *testing.B, event scenario.Event) {
 	receivedCount := max(report.Hubs[0].Inputs[0].Packets["accepted"], report.Hubs[1].Inputs[0].Packets["accepted"])
 	b.ReportMetric(float64(source.packetCount-receivedCount), "lost-packets")
 	b.ReportMetric(float64(source.packetCount), "sent-packets")
-	b.ReportMetric(duration.Seconds()*radio.FrameRate-float64(len(latencies)), "frames-not-seen")
-	b.ReportMetric(slices.Max(gaps).Seconds()*1000, "longest-still-ms")
+	b.ReportMetric(float64(len(latencies)), "frames-seen")
 	slices.Sort(latencies)
 	for _, percentile := range []int{0, 50, 99, 100} {
 		b.ReportMetric(latencies[(len(latencies)-1)*percentile/100].Seconds()*1000, fmt.Sprintf("p%d-ms", percentile))
 	}
 }
 
-// watchBands returns the latency of each new source frame that the bands show, and the time since the one before.
-func watchBands(b *testing.B, cluster *simtest.Cluster, source *numberedSource, duration time.Duration) (latencies, gaps []time.Duration) {
-	origin := findVenueOrigin(b, cluster)
+// findLongestStill returns the longest time for which most bands showed one source frame, until ctx ends.
+func findLongestStill(ctx context.Context, cluster *simtest.Cluster) (longest time.Duration) {
 	var shown radio.Color
-	var shownAt time.Time
-	for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(2 * time.Millisecond) {
-		picture, err := crowd.ReadPicture(b.Context(), cluster.World)
+	for shownAt := time.Now(); ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
+		if picture, err := crowd.ReadPicture(ctx, cluster.World); err == nil {
+			if numbers := listFrameNumbers(picture); numbers[len(numbers)/2] > shown {
+				shown, shownAt = numbers[len(numbers)/2], time.Now()
+			}
+		}
+		longest = max(longest, time.Since(shownAt))
+	}
+	return longest
+}
+
+// watchOutput returns the latency of each frame that hub 2 renders, and reports those that repeat or mix source frames.
+func watchOutput(b *testing.B, cluster *simtest.Cluster, source *numberedSource, duration time.Duration) (latencies []time.Duration) {
+	origin, readFrame := findVenueOrigin(b, cluster), newFrameReader(b, cluster, "hub/2")
+	var lastFrame uint32
+	var lastNumber radio.Color
+	var repeatedCount, mixedCount float64
+	for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(8 * time.Millisecond) {
+		frame, picture := readFrame()
+		if frame <= lastFrame {
+			continue
+		}
+		numbers := listFrameNumbers(picture)
+		if numbers[0] != numbers[len(numbers)-1] {
+			mixedCount++
+		} else if numbers[0] == lastNumber {
+			repeatedCount++
+		}
+		lastFrame, lastNumber = frame, numbers[0]
+		latencies = append(latencies, origin.Add(time.Duration(radio.GetPlayTime(frame))).Sub(time.Unix(0, source.sentAt[lastNumber].Load())))
+	}
+	b.ReportMetric(repeatedCount, "repeated-frames")
+	b.ReportMetric(mixedCount, "mixed-frames")
+	return latencies
+}
+
+// newFrameReader returns a function that reads one hub's current frame with its number, or number 0 if the hub has none.
+func newFrameReader(b *testing.B, cluster *simtest.Cluster, hub string) func() (uint32, []byte) {
+	file := cluster.GetClusterFile()
+	node := file.Nodes[slices.IndexFunc(file.Nodes, func(node supervisor.ClusterNode) bool { return string(node.Name) == hub })]
+	token, tokenErr := os.ReadFile(file.OperatorTokenFile)
+	request, err := http.NewRequestWithContext(b.Context(), http.MethodGet, node.APIURL+"/v1/frame", nil)
+	if tokenErr != nil || err != nil {
+		b.Fatal(tokenErr, err)
+	}
+	request.Header.Set("Authorization", "Bearer "+strings.TrimSpace(string(token)))
+	return func() (uint32, []byte) {
+		response, err := http.DefaultClient.Do(request)
 		if err != nil {
 			b.Fatal(err)
 		}
-		numbers := listFrameNumbers(picture)
-		now := origin.Add(time.Duration(radio.GetPlayTime(radio.GetFrameAt(radio.VenueTime(time.Since(origin))))))
-		if median := numbers[len(numbers)/2]; median > shown {
-			if shown != 0 {
-				latencies, gaps = append(latencies, now.Sub(time.Unix(0, source.sentAt[median].Load()))), append(gaps, now.Sub(shownAt))
-			}
-			shown, shownAt = median, now
+		defer response.Body.Close()
+		picture, err := io.ReadAll(response.Body)
+		if err != nil {
+			b.Fatal(err)
 		}
+		frame, _ := strconv.ParseUint(response.Header.Get("Serinth-Frame"), 10, 32)
+		return uint32(frame), picture
 	}
-	return latencies, gaps
 }
 
 // findVenueOrigin returns the instant of venue time 0, too late by at most the fastest of several responses.

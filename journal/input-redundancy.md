@@ -31,7 +31,22 @@ The first arena run showed 319 of 450 frames, with stills of up to 2 s, and no f
 estimated each zone's brightness from 128 seats: its sampling error alone crossed the 10% threshold. Built-in noise avoids this by knowing its mean, which live input cannot.
 With 2,048 seats a zone, 446 of 450 frames were seen on the same loaded machine.
 
-My first latency figures (median 157 ms) were wrong too. They included the time that the benchmark took to fetch 62,000 colours from the simulated crowd. It now rounds each observation down to a play time.
+## Measuring latency, twice wrongly
+
+My first figures (median 157 ms) included the time to fetch 62,000 colours from the simulated crowd. Rounding each observation down to a play time gave medians that flipped between
+123 and 155 ms from run to run, which looked like hubs falling a frame behind. It was the observer again: the crowd's picture advances once a frame, at an arbitrary phase.
+`BenchmarkLiveInput` now takes the frame number and pixels from a hub that is not an input hub, and uses the bands only to check that they follow.
+
+Arena with its full report load, 365 universes at 44 Hz, 451 frames a run, two runs each, on 7 cores of a machine with a load average near 50:
+
+| Fault | Median, ms | Worst, ms | Repeated frames | Longest still on the bands, ms |
+|---|---|---|---|---|
+| None | 122.9, 122.8 | 150.2, 144.2 | 4, 0 | 54, 48 |
+| Primary killed, restarted after 4 s | 123.2, 123.4 | 149.6, 146.4 | 5, 1 | 45, 48 |
+| Primary paused for 4 s | 123.9, 123.4 | 144.7, 144.0 | 0, 0 | 67, 31 |
+| Standby killed, restarted after 4 s | 124.3, 123.7 | 143.1, 143.5 | 0, 0 | 42, 37 |
+
+No run lost a packet or mixed two source frames. The repeats occur without a fault too; I did not establish whether the sender or a hub stalled. One run passed 150 ms by 0.2.
 
 ## Commands
 
