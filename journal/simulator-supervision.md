@@ -8,7 +8,7 @@ either excuses real violations or reports false ones.
 
 ## Options
 
-These were weighed on paper; only the last was built.
+These four were weighed on paper; only the last was built.
 
 | Option | Why not, or why |
 |---|---|
@@ -33,7 +33,9 @@ same code with one host, so the one-machine tests cover the many-machine path ex
 - **Link faults without root.** A proxy in front of every node would add two hops to every measurement. The wrapper sits in the target's
   process, is installed only in nodes that the scenario can target, and uses the socket directly until a fault first touches it. Delaying
   inside `Read` without a relay goroutine was rejected: bytes waiting in the kernel would be stamped when the application asked for them, so
-  a backlogged reader would pay the delay once for each read.
+  a backlogged reader would pay the delay once for each read. Relaying from the start would be simpler, but a 1 KiB loopback round trip
+  (`go test ./internal/sim/fault -bench RoundTrip`, three alternating runs on 7 cores of a shared machine) takes 15.4, 16.2 and 17.4 µs unwrapped,
+  16.4, 16.0 and 17.0 µs wrapped but direct, and 53.8, 51.4 and 32.8 µs relayed, which would distort every CPU figure of a targeted node.
 - **Power loss.** SIGKILL keeps the page cache, so it tests no fsync. Buffering unsynced writes in memory would make a plain kill lose them too,
   and overlapping kills and power losses need both behaviours. The wrapper writes through and keeps an undo record; at the fault it freezes the
   file system, undoes what was not synced and kills its own process. Unsynced directory entries are kept as hard links, not copies: a copy

@@ -159,3 +159,40 @@ func TestDatagramsAreDroppedOrDelayed(t *testing.T) {
 		t.Errorf("got %v, expected a timeout", err)
 	}
 }
+
+// BenchmarkRoundTrip shows what the wrapper adds to a 1 KiB exchange over loopback, before and after a fault.
+func BenchmarkRoundTrip(b *testing.B) {
+	for _, mode := range []string{"unwrapped", "direct", "relayed"} {
+		b.Run(mode, func(b *testing.B) {
+			listener, err := net.Listen("tcp", "127.0.0.1:0")
+			if err != nil {
+				b.Fatal(err)
+			}
+			defer listener.Close()
+			go func() {
+				if peer, err := listener.Accept(); err == nil {
+					defer peer.Close()
+					_, _ = io.Copy(struct{ io.Writer }{peer}, struct{ io.Reader }{peer})
+				}
+			}()
+			conn, err := net.Dial("tcp", listener.Addr().String())
+			if err != nil {
+				b.Fatal(err)
+			}
+			var l testLink
+			if mode != "unwrapped" {
+				conn = newStreamConn(conn, l.getConditions)
+			}
+			defer conn.Close()
+			if mode == "relayed" {
+				l.setConditions(linkConditions{delay: 1}, linkConditions{delay: 1})
+			}
+			for buffer := make([]byte, 1024); b.Loop(); l.setConditions(linkConditions{}, linkConditions{}) {
+				_, writeErr := conn.Write(buffer)
+				if _, err := io.ReadFull(conn, buffer); errors.Join(writeErr, err) != nil {
+					b.Fatal(writeErr, err)
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,33 @@
+# What the fault runs found, and how
+
+Scripted faults on a healthy machine found few bugs. Most came from running the same small scenarios on a starved one.
+
+## One shard never delivered
+
+A 107 s run with only hub faults ended with `drop_accounting` violated at nine gateways, while `counted_share` was 100%, because other gateways
+heard the same reports. The first guess was that the hub faults had disturbed the gateways' view of the cluster. The counts ruled it out:
+gateway/2 had 598,645 copies dropped and 128,952 queued of 4,261,876, which is 17%, one shard of six since before the first fault. The aggregators'
+logs showed two leadership transfers 13 ms apart during setup. The consensus host told its observer of a new status before it stored that status, so
+the woken writer announced the old routes, and nothing announced again. The status is now stored first, and routes repair themselves.
+
+Redundancy hid this from every figure but the per-gateway accounting.
+
+## Reports counted in no section
+
+With three clusters on two cores, `exactly_once` failed by section: 181 of 13,729 reports were under `(unbound)`. Bands report as soon as they hear a
+beacon, which on an idle machine was always after the bindings had reached the shards. It is a race in any real venue whose bands are awake during the
+import. A shard now takes no report until it has its first bindings.
+
+## A minute without totals
+
+In the same setting, five of six runs had no readable totals for a minute or more, with no aggregator at fault. The guess was an election livelock.
+Testing that guess did find one: with 700 ms syncs on all three machines and one restart, the lag was 21 s, and 4.2 s once elections allowed for slow
+disks. But it was not this bug. Here the terms did not change, and goroutine dumps during the outage showed 56, 77 and 127 TLS handshakes in progress on
+the three aggregators. A read that took over 40 ms was hedged to every replica, each attempt dialled its own connection, and the handshakes kept every
+later read over 40 ms. The outage sustained itself. It reproduced in about one run of three with 24 busy loops on the cluster's two cores.
+
+## Tests that assert no speed
+
+The end-to-end tests first required exit status 0. That includes the 2 s lag and a simulator that keeps up, which depend on the machine. They now require
+every promise that holds at any speed, and the play window whenever the run is valid. Both bugs above fail that form too. Lag and on-time share are
+judged by `sim matrix` and `sim table`, on machines that run nothing else.
