@@ -62,7 +62,7 @@ type leaderboardKey struct {
 // In every method, event 0 means the view's event.
 type Client struct {
 	getView func() *control.View
-	call    func(ctx context.Context, aggregator config.Name, requests []shardRequest) ([]shardReply, error)
+	call    func(ctx context.Context, aggregator config.Name, isBulk bool, requests []shardRequest) ([]shardReply, error)
 
 	totalsReads      *readSharer[uint32, Totals]
 	leaderboardReads *readSharer[leaderboardKey, []Band]
@@ -75,13 +75,13 @@ type Client struct {
 // NewClient returns a client of the shards that getView lists.
 func NewClient(endpoint *transport.Endpoint, getView func() *control.View) *Client {
 	c := &Client{getView: getView, routes: map[int]shardRoute{}}
-	pool := &streamPool{endpoint: endpoint, idle: map[config.Member][]*transport.Conn{}}
-	c.call = func(ctx context.Context, aggregator config.Name, requests []shardRequest) ([]shardReply, error) {
+	streams := &streamSet{endpoint: endpoint, streams: map[streamKey]*stream{}}
+	c.call = func(ctx context.Context, aggregator config.Name, isBulk bool, requests []shardRequest) ([]shardReply, error) {
 		member, exists := getView().GetMember(aggregator)
 		if !exists {
 			return nil, fmt.Errorf("%s is not a member of the cluster", aggregator)
 		}
-		return pool.call(ctx, member, requests)
+		return streams.call(ctx, streamKey{member, isBulk}, requests)
 	}
 	c.totalsReads, c.leaderboardReads, c.contestReads = newReadSharer(c.fetchTotals), newReadSharer(c.fetchLeaderboard), newReadSharer(c.fetchContest)
 	return c

@@ -29,7 +29,7 @@ type fakeAggregators struct {
 func (a *fakeAggregators) newClient() *Client {
 	cluster := config.NewCluster([]config.Member{{Name: "hub/0"}}, []config.Member{{Name: "aggregator/0"}, {Name: "aggregator/1"}, {Name: "aggregator/2"}})
 	client := NewClient(nil, func() *control.View { return control.NewInitialView(cluster) })
-	client.call = func(ctx context.Context, aggregator config.Name, requests []shardRequest) (replies []shardReply, err error) {
+	client.call = func(ctx context.Context, aggregator config.Name, _ bool, requests []shardRequest) (replies []shardReply, err error) {
 		a.callCount.Add(1)
 		for _, request := range requests {
 			reply := readState(dedup.NewState(), request)
@@ -92,7 +92,6 @@ func TestReadMovesAwayFromAFailedReplica(t *testing.T) {
 				client := aggregators.newClient()
 				expectShakes(t, client, 5, test.delay+roundTrip)
 				expectShakes(t, client, 5, roundTrip)
-				time.Sleep(readSchedule.timeout) // The abandoned attempt ends.
 			})
 		})
 	}

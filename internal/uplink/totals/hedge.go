@@ -55,17 +55,8 @@ type attemptResult struct {
 // callShards returns a reply for each request, by shard. Each reply to a read has its section table.
 // Every attempt starts within this call, which keeps the result linearizable whichever one answers.
 func (c *Client) callShards(ctx context.Context, timing schedule, requests []shardRequest) (map[int]shardReply, error) {
-	// Attempts outlive the call: cancelling one would close its connection, and a later read would pay for a handshake.
-	attemptCtx, cancelAttempts := context.WithCancel(context.WithoutCancel(ctx))
-	deadline := time.AfterFunc(timing.timeout, cancelAttempts)
-	inFlightCount := 0
-	defer func() {
-		if inFlightCount == 0 {
-			deadline.Stop()
-			cancelAttempts()
-		}
-	}()
-
+	ctx, cancel := context.WithTimeout(ctx, timing.timeout)
+	defer cancel()
 	pending, replicaCount := c.createPendingShards(requests)
 	replies := make(map[int]shardReply, len(requests))
 	results := make(chan attemptResult, replicaCount) // Holds every attempt that can be in flight.
@@ -74,22 +65,18 @@ func (c *Client) callShards(ctx context.Context, timing schedule, requests []sha
 	for len(pending) > 0 {
 		attempts, nextAttempt := planAttempts(pending, time.Now(), timing.hedgeDelay)
 		for aggregator, requests := range attempts {
-			inFlightCount++
 			go func() {
-				replies, err := c.call(attemptCtx, aggregator, requests)
+				replies, err := c.call(ctx, aggregator, timing == bulkSchedule, requests)
 				results <- attemptResult{aggregator, requests, replies, err}
 			}()
 		}
 		timer.Reset(time.Until(nextAttempt))
 		select {
 		case result := <-results:
-			inFlightCount--
 			c.handleResult(result, pending, replies)
 		case <-timer.C:
 		case <-ctx.Done():
 			return nil, describePending(pending, context.Cause(ctx))
-		case <-attemptCtx.Done():
-			return nil, describePending(pending, fmt.Errorf("no answer in %v", timing.timeout))
 		}
 	}
 	return replies, nil
@@ -175,7 +162,7 @@ func (c *Client) updateRoute(shard int, route shardRoute) {
 
 func describePending(pending map[int]*pendingShard, cause error) error {
 	shards := slices.Sorted(maps.Keys(pending))
-	if lastFailure := pending[shards[0]].lastFailure; lastFailure != nil && !errors.Is(lastFailure, context.Canceled) {
+	if lastFailure := pending[shards[0]].lastFailure; lastFailure != nil && !errors.Is(lastFailure, cause) {
 		return fmt.Errorf("%w: shards %v: %w (last failure: %s)", ErrUnavailable, shards, cause, lastFailure.Error())
 	}
 	return fmt.Errorf("%w: shards %v: %w", ErrUnavailable, shards, cause)

@@ -11,11 +11,19 @@ import (
 	"github.com/serinth-live/serinth/internal/uplink/dedup"
 )
 
-// On a stream, the hub sends the CBOR encoding of a list of shardRequest, and waits for a shardReply for each.
-// That costs a seventh of a [transport.Call], which matters at a hundred reads a second.
+// On a stream, the hub sends messages of shardRequest. The aggregator answers each, in any order,
+// with a message of the same ID that has a shardReply for each request.
+type message[T any] struct {
+	_     struct{} `cbor:",toarray"`
+	ID    uint64
+	Items []T
+}
+
 const (
 	service  = "totals"
 	kindCBOR = 1
+	// maxCallCount is the number of unanswered messages that a stream may have.
+	maxCallCount = 128
 	// maxMessageSize holds the export of six million bands in one shard.
 	maxMessageSize = 256 << 20
 )

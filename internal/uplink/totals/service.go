@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/serinth-live/serinth/internal/config"
 	"github.com/serinth-live/serinth/internal/transport"
 	"github.com/serinth-live/serinth/internal/uplink/dedup"
@@ -15,22 +17,28 @@ import (
 // Serve makes an aggregator answer the requests of [Client].
 func Serve(endpoint *transport.Endpoint, replicas replica.Shards) {
 	endpoint.HandleStream(service, []config.Role{config.RoleHub}, func(ctx context.Context, conn *transport.Conn) error {
-		for {
-			var requests []shardRequest
-			if err := receiveValue(conn, &requests); err != nil {
-				return err
-			} else if len(requests) > replicas.GetShardCount() {
-				return fmt.Errorf("message has %d requests for %d shards", len(requests), replicas.GetShardCount())
-			}
-			if err := sendValue(conn, answerRequests(ctx, replicas, requests)); err != nil {
-				return err
+		var calls errgroup.Group
+		calls.SetLimit(maxCallCount)
+		ctx, cancel := context.WithCancel(ctx)
+		var err error
+		for err == nil {
+			var received message[shardRequest]
+			if err = receiveValue(conn, &received); err == nil && len(received.Items) > replicas.GetShardCount() {
+				err = fmt.Errorf("message has %d requests for %d shards", len(received.Items), replicas.GetShardCount())
+			} else if err == nil {
+				calls.Go(func() error {
+					return sendValue(conn, message[shardReply]{ID: received.ID, Items: answerRequests(ctx, replicas, received.Items)})
+				})
 			}
 		}
+		cancel()
+		conn.Close()
+		return errors.Join(err, calls.Wait())
 	})
 }
 
 func answerRequests(ctx context.Context, replicas replica.Shards, requests []shardRequest) []shardReply {
-	// A hub that has given up is not noticed before the reply. One that has not asks again.
+	// Every call gets an answer, which frees its place on the stream. A hub that is still waiting asks again.
 	ctx, cancel := context.WithTimeout(ctx, readSchedule.timeout)
 	defer cancel()
 	replies := make([]shardReply, len(requests))
