@@ -150,3 +150,15 @@ func TestBackupContinuesOnAnEmptyCluster(t *testing.T) {
 	c.startAll()
 	c.checkEntries(0, c.commitEntries(0, entries, 1))
 }
+
+// Callers reuse their buffers, which relies on the library's copy of each proposal.
+func TestProposalBorrowsItsData(t *testing.T) {
+	c := newTestCluster(t, 3, 1).startAll()
+	c.callLeader(0, func(group *Group) error {
+		data, result := []byte("original"), make(chan error, 1)
+		group.host.Propose(Proposal{Data: data, Done: func(_ any, err error) { result <- err }})
+		copy(data, "replaced")
+		return <-result
+	})
+	c.checkEntries(0, []string{"original"})
+}

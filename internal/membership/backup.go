@@ -9,7 +9,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
+	"io"
 	"time"
 
 	"github.com/serinth-live/serinth/internal/config"
@@ -142,7 +142,12 @@ func ParseBackup(data []byte) (*Backup, error) {
 	}
 	var errs []error
 	readFile := func(name string) []byte {
-		content, err := fs.ReadFile(archive, name)
+		var content []byte
+		file, err := archive.Open(name)
+		if err == nil { // Unlike fs.ReadFile, this does not allocate the size that a damaged archive claims.
+			defer file.Close()
+			content, err = io.ReadAll(file)
+		}
 		if err != nil {
 			errs = append(errs, fmt.Errorf("read %s in the backup: %w", name, err))
 		}

@@ -96,7 +96,7 @@ func TestEntrySurvivesTwoLostDisksAmongFive(t *testing.T) {
 		leader.proposeValue(0, func() { isCommitted = true })
 		s.runFor(10 * time.Millisecond)
 		lost.restartWithDisk(lostBackup)
-		s.runFor(10 * time.Millisecond)
+		s.runFor(core.TickInterval + 5*time.Millisecond)
 		s.links[delayed.id][lost.id].blockedUntil = s.now + 3*time.Second
 		s.runUntil("the entry commits", time.Second, func() bool { return isCommitted })
 		s.forEachLink(delayed.id, false, func(l *link) { l.blockedUntil = s.now + 3*time.Second })
