@@ -56,18 +56,13 @@ func DecodeSnapshot(group core.GroupID, file []byte) (core.Snapshot, error) {
 func (s *Store) SaveSnapshot(group core.GroupID, snapshot core.Snapshot) error {
 	s.snapshotMutex.Lock()
 	defer s.snapshotMutex.Unlock()
-	stored := s.snapshots[group]
-	if snapshot.Position.Index < stored.index {
-		if stored.isSynced {
-			return nil
-		}
-		return fmt.Errorf("store snapshot of group %d at index %d: one at index %d may be stored", group, snapshot.Position.Index, stored.index)
+	if snapshot.Position.Index < s.snapshotIndexes[group] {
+		return nil
 	}
-	err := platform.ReplaceFile(s.fileSystem, getSnapshotName(group), encodeSnapshotPrefix(group, snapshot), snapshot.Data)
-	s.snapshots[group] = snapshotFile{index: snapshot.Position.Index, isSynced: err == nil}
-	if err != nil {
+	if err := platform.ReplaceFile(s.fileSystem, getSnapshotName(group), encodeSnapshotPrefix(group, snapshot), snapshot.Data); err != nil {
 		return fmt.Errorf("store snapshot of group %d: %w", group, err)
 	}
+	s.snapshotIndexes[group] = snapshot.Position.Index
 	return nil
 }
 
@@ -89,6 +84,6 @@ func (s *Store) RemoveSnapshot(group core.GroupID) error {
 	if err := s.fileSystem.Remove(getSnapshotName(group)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	delete(s.snapshots, group)
+	delete(s.snapshotIndexes, group)
 	return s.fileSystem.SyncDirectory(directoryName)
 }

@@ -22,12 +22,6 @@ const (
 	probeName     = directoryName + "/probe"
 )
 
-type snapshotFile struct {
-	index uint64
-	// isSynced is false after a failed replacement, which leaves either the old or the new file.
-	isSynced bool
-}
-
 // Store is a node's log and snapshots. Snapshot methods are safe for concurrent use, also during a Write.
 type Store struct {
 	fileSystem platform.FS
@@ -38,7 +32,9 @@ type Store struct {
 	buffer            []byte
 
 	snapshotMutex sync.Mutex
-	snapshots     map[core.GroupID]snapshotFile
+	// snapshotIndexes is the index of each durable snapshot. After a failed replacement the file can hold
+	// a later one, on which nothing relies.
+	snapshotIndexes map[core.GroupID]uint64
 }
 
 // Contents is what [Open] found.
@@ -70,7 +66,7 @@ func newStore(fileSystem platform.FS) (*Store, error) {
 	if err := errors.Join(fileSystem.MkdirAll(directoryName), fileSystem.SyncDirectory("."), fileSystem.SyncDirectory(directoryName)); err != nil {
 		return nil, fmt.Errorf("create directory %s: %w", directoryName, err)
 	}
-	return &Store{fileSystem: fileSystem, snapshots: map[core.GroupID]snapshotFile{}}, nil
+	return &Store{fileSystem: fileSystem, snapshotIndexes: map[core.GroupID]uint64{}}, nil
 }
 
 // Create writes a store whose groups start from snapshots. The log comes last, so an interrupted call leaves none.
@@ -153,7 +149,7 @@ func (s *Store) readContents() (Contents, error) {
 		}
 		stored.State.IsIncomplete = stored.State.IsIncomplete || logErr != nil || !isContiguous
 		contents.Groups[group] = stored
-		s.snapshots[group] = snapshotFile{index: snapshot.Position.Index, isSynced: true}
+		s.snapshotIndexes[group] = snapshot.Position.Index
 	}
 	return contents, nil
 }

@@ -102,6 +102,19 @@ func TestOlderSnapshotDoesNotReplaceNewer(t *testing.T) {
 	}
 }
 
+func TestFailedSnapshotDoesNotBlockAnOlderOne(t *testing.T) {
+	store, disk := createStore(t)
+	disk.FailAfter(0)
+	if store.SaveSnapshot(testGroup, newSnapshot(2, 9)) == nil {
+		t.Fatal("a snapshot was stored on a full disk")
+	}
+	disk.FailAfter(-1)
+	checkNoError(t, store.SaveSnapshot(testGroup, newSnapshot(2, 5)))
+	if _, stored, _ := readTerms(t, disk); stored.Snapshot.Position.Index != 5 {
+		t.Errorf("got index %d, expected 5", stored.Snapshot.Position.Index)
+	}
+}
+
 func TestInterruptedWriteIsAtomicAndNotDamage(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for trial := range 600 {
