@@ -25,7 +25,8 @@ func (s *State) advanceEvent(number uint32) {
 	s.currentEvent = number
 	for _, event := range s.events {
 		if event.archive == nil && s.isClosed(event.number) {
-			*event = eventState{number: event.number, counts: event.counts, sections: event.sections, archive: event.compress()}
+			leaders := event.getLeaderRows(trackedLeaderCount)
+			*event = eventState{number: event.number, counts: event.counts, sections: event.sections, archive: event.compress(), archivedLeaders: leaders}
 		}
 	}
 }

@@ -92,6 +92,8 @@ type eventState struct {
 
 	// archive, if set, replaces all fields but number, counts and sections.
 	archive []byte
+	// archivedLeaders holds the best trackedLeaderCount bands of the archive, so that a leaderboard need not decompress it.
+	archivedLeaders BandRows
 }
 
 func newEventState(number uint32) *eventState {

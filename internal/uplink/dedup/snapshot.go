@@ -33,12 +33,13 @@ type stateSnapshot struct {
 }
 
 type eventSnapshot struct {
-	Number       uint32
-	Summary      Summary
-	Bands        []byte
-	EarlierBoots []byte
-	Contests     []contestState
-	Archive      []byte
+	Number          uint32
+	Summary         Summary
+	Bands           []byte
+	EarlierBoots    []byte
+	Contests        []contestState
+	Archive         []byte
+	ArchivedLeaders BandRows
 }
 
 // EncodeSnapshot returns the whole state. Equal states give equal bytes.
@@ -73,7 +74,7 @@ func (e *eventState) encodeSnapshot() eventSnapshot {
 			boots = appendBootProgress(boots, &boot)
 		}
 	}
-	return eventSnapshot{e.number, Summary{e.counts, e.sections}, bands, boots, e.contests, e.archive}
+	return eventSnapshot{e.number, Summary{e.counts, e.sections}, bands, boots, e.contests, e.archive, e.archivedLeaders}
 }
 
 func appendBootProgress(dst []byte, boot *bootState) []byte {
@@ -131,7 +132,10 @@ func (snapshot *eventSnapshot) decode(table *SectionTable) (*eventState, error) 
 	}
 	event := newEventState(snapshot.Number)
 	event.counts, event.sections = snapshot.Summary.Counts, snapshot.Summary.Sections
-	event.contests, event.archive = snapshot.Contests, snapshot.Archive
+	event.contests, event.archive, event.archivedLeaders = snapshot.Contests, snapshot.Archive, snapshot.ArchivedLeaders
+	if _, err := event.archivedLeaders.AppendBands(nil, table); err != nil {
+		return nil, err
+	}
 	event.bands = make([]bandState, 0, len(snapshot.Bands)/storedBandSize)
 	for stored := range slices.Chunk(snapshot.Bands, storedBandSize) {
 		band, err := parseBandRow(stored, table)

@@ -247,9 +247,9 @@ func FuzzSnapshotAndEntry(f *testing.F) {
 		if _, err := state.Apply(entry); errors.Is(err, ErrUnreadableEntry) && !slices.Equal(before, mustEncodeSnapshot(t, state)) {
 			t.Error("an unreadable entry changed the state")
 		}
-		if rows, err := state.GetLeaderboard(FirstEvent, 10); err == nil {
+		if rows, err := state.ExportBands(FirstEvent, nil); err == nil {
 			decodeBands(t, state)(rows, nil)
-			decodeBands(t, state)(state.ExportBands(FirstEvent, nil))
+			decodeBands(t, state)(state.GetLeaderboard(FirstEvent, 10))
 			result, err := state.GetContestResult(FirstEvent, 1, 10)
 			decodeBands(t, state)(result.Leaders, err)
 		}
