@@ -43,4 +43,4 @@ A property test draws up to 40 cues, blackouts, master moves and strobes from 1 
 implementation of the WCAG definition. It also checks that every blackout frame is black, and that a new renderer agrees at a random frame. 8,000 cases passed.
 
 `go test ./internal/downlink/render -bench Prepare`, one run on a loaded AMD EPYC: 33 µs a frame for `noise`, 103 µs for `wave` and 196 µs while holding, at any venue size.
-A hub with no cached samples must render 90 past frames. For video that took 170 ms at the arena and 340 ms at a million seats, once after a restart; blackout skips it.
+A hub with no cached samples must render 90 past frames. For video that took 170 ms at the arena and 340 to 480 ms at a million seats, once after a restart; blackout skips it.

@@ -42,4 +42,7 @@ Three hubs on one loaded machine, one run each, in seconds:
 
 The command line converts on the client, and the hub then decodes every frame once to verify it, which accounts for the difference.
 
+At the simulated arena, with video, a GIF and a burst of cues, a hub killed and returned with an empty disk and then the leader killed, one 24 s run had no wrong colour,
+no packet missing at a gateway, and a worst section-second of 99.993%. The largest hub used 185 MiB.
+
 The FSEQ tests use a writer of our own, from the format's description. No file from xLights itself was available.

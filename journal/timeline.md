@@ -52,3 +52,14 @@ GO, BACK and the rest are pure functions of the state and the leader's stamp, so
   An unquoted `color: #ff0000` is a comment and would have given the default white, so any null in a show file is an error.
 - **Validation was quadratic.** Building each cue's complete look took 1.5 s for 2,000 section cues; one pass takes 0.09 s.
 
+
+## Timing through the API and the command line
+
+Three hubs on one loaded machine, worst of three, in ms. Each figure includes starting `curl` or `serinth`, which is most of the small ones.
+
+| Operation | 62,000 seats | 1,000,000 seats |
+|---|---|---|
+| Load 2,000 cues: API, command line | 159, 296 | 238, 390 |
+| GO: API, command line | 20, 30 | 26, 248 (seconds after a venue import) |
+| Go to cue, blackout: command line | 36, 37 | 36, 31 |
+| Read the playback: API | 22 | 19 |

@@ -42,3 +42,4 @@ map of seat labels, and the copying of a growing slice. Parse time in seconds, t
 | And one label map for each section | 2.11, 2.16, 1.97 | 708 MB |
 
 I expected more from the preallocation; it halves the garbage and gains no measurable time. The coverage report now also runs during the upload instead of after it.
+The whole import then took 3.66, 3.75 and 3.72 s. That run was not alternated with the first, and includes a separate change to the hub's request decoding.
