@@ -54,27 +54,6 @@ func getCoefficient(symbol, position, groupSize uint8) uint8 {
 	}
 }
 
-// AppendSymbol appends the values of one symbol of the group whose tiles have the given colours. A
-// tile that is shorter than the longest is padded with its first colour, which keeps a solid group solid.
-func AppendSymbol(dst []Color, symbol uint8, tiles [][]Color) []Color {
-	length := 0
-	for _, colors := range tiles {
-		length = max(length, len(colors))
-	}
-	dst = append(dst, make([]Color, length)...)
-	values := dst[len(dst)-length:]
-	for position, colors := range tiles {
-		row := &products[getCoefficient(symbol, uint8(position), uint8(len(tiles)))]
-		for offset, color := range colors {
-			values[offset] ^= scaleColor(row, color)
-		}
-		for offset := len(colors); offset < length; offset++ {
-			values[offset] ^= scaleColor(row, colors[0])
-		}
-	}
-	return dst
-}
-
 // Decoder recovers one seat's colour from the symbols of its group, one frame at a time. The zero
 // value is ready for use. Reset it when the seat changes.
 type Decoder struct {

@@ -1,21 +1,31 @@
 package radio
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"testing"
 
 	"pgregory.net/rapid"
 )
 
+func newGroup(tiles [][]Color) *Group {
+	var group Group
+	for position, colors := range tiles {
+		var rgb []byte
+		for _, color := range colors {
+			red, green, blue := color.RGB()
+			rgb = append(rgb, red, green, blue)
+		}
+		group.SetTile(uint8(position), rgb)
+	}
+	return &group
+}
+
 // encodeSymbol returns the parsed packet of one symbol of a group that starts at tile 40.
 func encodeSymbol(t interface{ Fatal(...any) }, tiles [][]Color, revision uint32, symbol uint8) *Tile {
 	header := TileHeader{Epoch: 1, Frame: 9, Revision: revision, Tile: 40, ExtraTileCount: uint8(len(tiles) - 1), Symbol: symbol}
-	values := AppendSymbol(nil, symbol, tiles)
-	if int(symbol) < len(tiles) {
-		values = tiles[symbol]
-	}
 	var tile Tile
-	if err := ParseTile(AppendTile(nil, Key{}, header, values), Key{}, &tile); err != nil {
+	if err := ParseTile(newGroup(tiles).AppendPacket(nil, Key{}, header), Key{}, &tile); err != nil {
 		t.Fatal(err)
 	}
 	return &tile
@@ -73,9 +83,20 @@ func TestDecoderNeverMixesTags(t *testing.T) {
 
 func TestParityMatchesSpecification(t *testing.T) {
 	// 1/2 is 0x8e and 1/3 is 0xf4, and 0x8e times 2 is 1.
-	if values := AppendSymbol(nil, 2, [][]Color{{0x0201}, {0x0001}}); values[0] != 0x01<<8|(0x8e^0xf4) {
-		t.Errorf("symbol 2 is %#x", values[0])
+	if value, _ := encodeSymbol(t, [][]Color{{0x0201}, {0x0001}}, 1, 2).GetColor(0); value != 0x01<<8|(0x8e^0xf4) {
+		t.Errorf("symbol 2 is %#x", value)
 	}
+}
+
+func TestGroupEncodesTilesLikeAppendTile(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		color := rapid.Map(rapid.Uint16Max(rapid.Uint16().Draw(t, "maximum")), func(value uint16) Color { return Color(value) })
+		colors := rapid.SliceOfN(color, 1, MaxTileSeats).Draw(t, "colors")
+		group, expected := newGroup([][]Color{colors}), AppendTile(nil, testKey, TileHeader{}, colors)
+		if actual := group.AppendPacket(nil, testKey, TileHeader{}); !bytes.Equal(actual, expected) || group.GetPacketSize(0) != len(expected) {
+			t.Fatalf("packet is %x with size %d, expected %x", actual, group.GetPacketSize(0), expected)
+		}
+	})
 }
 
 func newRandomGroup(size int) [][]Color {
@@ -88,11 +109,11 @@ func newRandomGroup(size int) [][]Color {
 	return tiles
 }
 
-func BenchmarkAppendSymbol(b *testing.B) {
-	tiles, values := newRandomGroup(3), make([]Color, MaxTileSeats)
+func BenchmarkAppendParity(b *testing.B) {
+	group, packet := newGroup(newRandomGroup(3)), make([]byte, 0, MaxPacketSize)
 	b.ReportAllocs()
 	for b.Loop() {
-		AppendSymbol(values[:0], 5, tiles)
+		group.AppendPacket(packet, Key{}, TileHeader{ExtraTileCount: 2, Symbol: 5})
 	}
 }
 

@@ -1,5 +1,7 @@
 package radio
 
+import "encoding/binary"
+
 // palette collects the distinct colours of one tile in order of first use.
 type palette struct {
 	colorCount int
@@ -9,17 +11,19 @@ type palette struct {
 	buckets [256]uint8
 }
 
-// chooseEncoding fills the empty palette from colors and returns the kind with
-// the shortest encoding. It stops at the first colour that does not fit.
-func (p *palette) chooseEncoding(colors []Color) Kind {
-	for offset, color := range colors {
+// chooseEncoding fills the empty palette from the raw encoding of a tile, and returns the kind and
+// the size of the shortest encoding. It stops at the first colour that does not fit.
+func (p *palette) chooseEncoding(raw []byte) (Kind, int) {
+	seatCount := len(raw) / 2
+	for offset := range seatCount {
+		color := Color(binary.LittleEndian.Uint16(raw[2*offset:]))
 		bucket := uint8(color * 40503 >> 8) // Fibonacci hashing: 2^16 / golden ratio.
 		for p.buckets[bucket] != 0 && p.colors[p.buckets[bucket]-1] != color {
 			bucket++
 		}
 		if p.buckets[bucket] == 0 {
 			if p.colorCount == maxPaletteSize {
-				return KindTileRaw
+				return KindTileRaw, len(raw)
 			}
 			p.colors[p.colorCount] = color
 			p.colorCount++
@@ -27,13 +31,13 @@ func (p *palette) chooseEncoding(colors []Color) Kind {
 		}
 		p.indexes[offset] = p.buckets[bucket] - 1
 	}
-	switch {
+	switch size := 1 + 2*p.colorCount + getIndexSize(seatCount, p.colorCount); {
 	case p.colorCount == 1:
-		return KindTileSolid
-	case 1+2*p.colorCount+getIndexSize(len(colors), p.colorCount) < 2*len(colors):
-		return KindTilePalette
+		return KindTileSolid, 2
+	case size < len(raw):
+		return KindTilePalette, size
 	default:
-		return KindTileRaw
+		return KindTileRaw, len(raw)
 	}
 }
 

@@ -2,7 +2,6 @@ package radio
 
 import (
 	"encoding/binary"
-	"fmt"
 	"math/bits"
 )
 
@@ -35,7 +34,7 @@ type TileHeader struct {
 	Frame    uint32
 	Revision uint32
 	LayoutID uint16
-	// Tile and the ExtraTileCount tiles after it form a group; see [AppendSymbol]. The packet is tile
+	// Tile and the ExtraTileCount tiles after it form a group; see [Group]. The packet is tile
 	// Tile+Symbol if that is in the group, and otherwise parity.
 	Tile           uint16
 	ExtraTileCount uint8
@@ -69,11 +68,18 @@ func GetMaxTileSize(seatCount int) int { return TileOverhead + 2*seatCount }
 // panics unless there are 1 to MaxTileSeats colours. ExtraTileCount must be below
 // MaxGroupSize, and Symbol below MaxSymbolCount.
 func AppendTile(dst []byte, key Key, header TileHeader, colors []Color) []byte {
-	if len(colors) == 0 || len(colors) > MaxTileSeats {
-		panic(fmt.Sprintf("radio: tile has %d colours, expected 1 to %d", len(colors), MaxTileSeats))
-	}
+	checkSeatCount(len(colors))
+	var buffer [2 * MaxTileSeats]byte
+	return appendTilePacket(dst, key, header, appendRawColors(buffer[:0], colors), true)
+}
+
+// appendTilePacket appends the packet whose raw encoding is raw. With shouldCompress it searches for a shorter one.
+func appendTilePacket(dst []byte, key Key, header TileHeader, raw []byte, shouldCompress bool) []byte {
 	var table palette
-	kind := table.chooseEncoding(colors)
+	kind := KindTileRaw
+	if shouldCompress {
+		kind, _ = table.chooseEncoding(raw)
+	}
 	start := len(dst)
 	dst = append(dst, byte(kind))
 	dst = binary.LittleEndian.AppendUint32(dst, header.Epoch)
@@ -81,14 +87,14 @@ func AppendTile(dst []byte, key Key, header TileHeader, colors []Color) []byte {
 	dst = binary.LittleEndian.AppendUint32(dst, header.Revision)
 	dst = binary.LittleEndian.AppendUint16(dst, header.LayoutID)
 	dst = binary.LittleEndian.AppendUint16(dst, header.Tile)
-	dst = append(dst, header.ExtraTileCount*MaxSymbolCount+header.Symbol, header.Tag, byte(len(colors)))
+	dst = append(dst, header.ExtraTileCount*MaxSymbolCount+header.Symbol, header.Tag, byte(len(raw)/2))
 	switch kind {
 	case KindTileSolid:
-		dst = appendRawColors(dst, colors[:1])
+		dst = append(dst, raw[:2]...)
 	case KindTilePalette:
-		dst = table.appendEncoded(dst, len(colors))
+		dst = table.appendEncoded(dst, len(raw)/2)
 	default:
-		dst = appendRawColors(dst, colors)
+		dst = append(dst, raw...)
 	}
 	return AppendMAC(dst, start, key)
 }

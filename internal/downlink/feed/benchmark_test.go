@@ -49,7 +49,7 @@ func BenchmarkHubFrame(b *testing.B) {
 			renderedCount := 0
 			for i := range encoder.caches {
 				if frames := encoder.caches[i].frames; frames != nil {
-					renderedCount += len(frames[header.Number%cachedFrameCount].packets)
+					renderedCount += int(frames[header.Number%cachedFrameCount].tileHeader.GetGroupSize())
 				}
 			}
 			b.ReportMetric(float64(renderedCount)/float64(p.TileCount), "share-of-tiles")

@@ -41,17 +41,14 @@ type groupCache struct {
 type renderedGroup struct {
 	header     FrameHeader
 	tileHeader radio.TileHeader
-	// colors and packets have an element for each tile.
-	colors  [][]radio.Color
-	packets [][]byte
-	// airtime is what all of packets take in one slot.
-	airtime time.Duration
+	// compactPackets has the packets of all tiles if they fit in one slot, and is otherwise empty.
+	compactPackets []byte
+	tiles          radio.Group
 }
 
 // encodeBuffers is the scratch space of one goroutine.
 type encodeBuffers struct {
 	rgb    [3 * radio.MaxTileSeats]byte
-	values [radio.MaxTileSeats]radio.Color
 	packet [radio.MaxPacketSize]byte
 }
 
@@ -83,7 +80,7 @@ func (e *Encoder) appendFrame(dst []byte, gateway int, header FrameHeader, scene
 			cache.frames = new([cachedFrameCount]renderedGroup)
 		}
 		group := &cache.frames[header.Number%cachedFrameCount]
-		if group.header != header || len(group.packets) != int(assignment.GroupSize) {
+		if group.header != header || group.tileHeader.GetGroupSize() != assignment.GroupSize {
 			e.renderGroup(group, assignment, header, scene, buffers)
 		}
 		dst = e.appendSlot(dst, group, assignment, buffers)
@@ -93,24 +90,24 @@ func (e *Encoder) appendFrame(dst []byte, gateway int, header FrameHeader, scene
 }
 
 func (e *Encoder) renderGroup(group *renderedGroup, assignment plan.Assignment, header FrameHeader, scene Scene, buffers *encodeBuffers) {
-	if len(group.packets) != int(assignment.GroupSize) {
-		group.colors, group.packets = make([][]radio.Color, assignment.GroupSize), make([][]byte, assignment.GroupSize)
-	}
-	checksum := uint32(0)
-	for position := range group.colors {
-		seats := e.tiles[int(assignment.FirstTile)+position]
+	checksum, airtime := uint32(0), time.Duration(0)
+	for position := range assignment.GroupSize {
+		seats := e.tiles[int(assignment.FirstTile)+int(position)]
 		rgb := buffers.rgb[:3*len(seats)]
 		scene.Render(seats, rgb)
-		group.colors[position], checksum = radio.AppendColors(group.colors[position][:0], rgb), crc32.Update(checksum, castagnoliTable, rgb)
+		group.tiles.SetTile(position, rgb)
+		checksum = crc32.Update(checksum, castagnoliTable, rgb)
+		airtime += e.getAirtime(group.tiles.GetPacketSize(position))
 	}
-	group.header, group.airtime = header, 0
+	group.header, group.compactPackets = header, group.compactPackets[:0]
 	group.tileHeader = radio.TileHeader{
 		Epoch: header.Epoch, Frame: header.Number, Revision: header.Revision, LayoutID: e.plan.LayoutID,
 		Tile: assignment.FirstTile, ExtraTileCount: assignment.GroupSize - 1, Tag: uint8(checksum),
 	}
-	for position, colors := range group.colors {
-		group.packets[position] = e.appendSymbol(group.packets[position][:0], group, uint8(position), colors)
-		group.airtime += e.getAirtime(group.packets[position])
+	if airtime <= e.plan.GetSlotAirtime() {
+		for position := range assignment.GroupSize {
+			group.compactPackets = e.appendSymbol(group.compactPackets, group, position)
+		}
 	}
 }
 
@@ -118,28 +115,26 @@ func (e *Encoder) renderGroup(group *renderedGroup, assignment plan.Assignment, 
 // compresses enough to fit: then this slot alone gives each band its colour.
 func (e *Encoder) appendSlot(dst []byte, group *renderedGroup, assignment plan.Assignment, buffers *encodeBuffers) []byte {
 	packet := Packet{Offset: e.plan.Grid.GetSlotOffset(int(assignment.Slot)), Transmitter: assignment.Transmitter}
-	switch {
-	case group.airtime <= e.plan.GetSlotAirtime():
-		for _, packet.Data = range group.packets {
-			dst = AppendPacket(dst, packet)
-			packet.Offset += e.getAirtime(packet.Data)
-		}
-		return dst
-	case assignment.Symbol < assignment.GroupSize:
-		packet.Data = group.packets[assignment.Symbol]
-	default:
-		values := radio.AppendSymbol(buffers.values[:0], assignment.Symbol, group.colors)
-		packet.Data = e.appendSymbol(buffers.packet[:0], group, assignment.Symbol, values)
+	remaining := group.compactPackets
+	if len(remaining) == 0 {
+		packet.Data = e.appendSymbol(buffers.packet[:0], group, assignment.Symbol)
+		return AppendPacket(dst, packet)
 	}
-	return AppendPacket(dst, packet)
+	for position := range assignment.GroupSize {
+		size := group.tiles.GetPacketSize(position)
+		packet.Data, remaining = remaining[:size], remaining[size:]
+		dst = AppendPacket(dst, packet)
+		packet.Offset += e.getAirtime(size)
+	}
+	return dst
 }
 
-func (e *Encoder) getAirtime(packet []byte) time.Duration {
-	return radio.GetAirtime(len(packet), e.plan.TransmitterKbps) + packetGap
+func (e *Encoder) getAirtime(packetSize int) time.Duration {
+	return radio.GetAirtime(packetSize, e.plan.TransmitterKbps) + packetGap
 }
 
-func (e *Encoder) appendSymbol(dst []byte, group *renderedGroup, symbol uint8, values []radio.Color) []byte {
+func (e *Encoder) appendSymbol(dst []byte, group *renderedGroup, symbol uint8) []byte {
 	header := group.tileHeader
 	header.Symbol = symbol
-	return radio.AppendTile(dst, e.key, header, values)
+	return group.tiles.AppendPacket(dst, e.key, header)
 }
