@@ -1,0 +1,228 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"net/url"
+	"slices"
+	"sort"
+	"time"
+)
+
+const (
+	maxTotalsLag = 2 * time.Second
+	// sequenceWindow is how far behind a band's highest sequence number a report may still be counted.
+	sequenceWindow = 256
+)
+
+// observation is the value of a counter at some instant during an operation.
+type observation struct {
+	value     uint64
+	operation *operation
+}
+
+// checkMonotonic asserts that no observation is below one that ended before it started.
+func checkMonotonic(name string, observations []observation, r *result) {
+	slices.SortStableFunc(observations, func(a, b observation) int { return cmp.Compare(a.operation.End, b.operation.End) })
+	maxima := slices.Clone(observations)
+	for index, current := range observations {
+		if index > 0 && maxima[index-1].value > current.value {
+			maxima[index] = maxima[index-1]
+		}
+		earlierCount := sort.Search(index, func(i int) bool { return observations[i].operation.End >= current.operation.Start })
+		if earlierCount > 0 {
+			earlier := maxima[earlierCount-1]
+			r.assert(current.value >= earlier.value, "%s fell from %d to %d: %v, then %v", name, earlier.value, current.value, earlier.operation, current.operation)
+		}
+	}
+}
+
+func getQueryEvent(path string) uint64 {
+	parsed, err := url.Parse(path)
+	if err != nil {
+		return 0
+	}
+	return parseNumber(parsed.Query().Get("event"))
+}
+
+// extractCounters returns every value in o's response that must never decrease, by name.
+func extractCounters(o operation) map[string]uint64 {
+	counters, eventNumber := map[string]uint64{}, getQueryEvent(o.Path)
+	add := func(name string, value uint64) { counters[fmt.Sprint("event ", eventNumber, " ", name)] += value }
+	switch o.Kind {
+	case "totals", "stream":
+		t := decodeJSON[totals](o.Response)
+		if eventNumber == 0 {
+			eventNumber, counters["current event"] = t.Event, t.Event
+		}
+		for name, value := range map[string]uint64{"shakes": t.Shakes, "reports": t.Reports, "dropped": t.Dropped, "refused": t.Refused, "bands_seen": t.BandsSeen} {
+			add(name, value)
+		}
+		for _, section := range t.Sections {
+			add("shakes of section "+section.Section, section.Shakes)
+			add("reports of section "+section.Section, section.Reports)
+		}
+	case "export", "band":
+		bands := []band{decodeJSON[band](o.Response)}
+		if o.Kind == "export" {
+			bands = parseBands(o.Response)
+			for _, b := range bands {
+				add("shakes", b.Shakes)
+				add("reports", b.Reports)
+				add("bands_seen", 1)
+				name := fmt.Sprint("event ", eventNumber, " highest shakes")
+				counters[name] = max(counters[name], b.Shakes)
+			}
+		}
+		for _, b := range bands {
+			add(fmt.Sprint("shakes of band ", b.ID), b.Shakes)
+			add(fmt.Sprint("reports of band ", b.ID), b.Reports)
+		}
+	case "leaderboard":
+		board := decodeJSON[leaderboard](o.Response)
+		eventNumber = board.Event
+		for rank, entry := range board.Entries {
+			add(fmt.Sprint("shakes of band ", entry.ID), entry.Shakes)
+			if rank == 0 {
+				add("highest shakes", entry.Shakes)
+			}
+		}
+	case "standing":
+		standing := decodeJSON[contest](o.Response)
+		counters[fmt.Sprint("shakes of contest ", standing.ID)] = standing.Shakes
+	case "events":
+		counters["current event"] = decodeJSON[eventList](o.Response).Current.Number
+	case "event":
+		counters["current event"] = decodeJSON[event](o.Response).Number
+	}
+	return counters
+}
+
+// checkCountersMonotonic: no count decreases, whichever hubs and operations report it. This also ties totals, exports,
+// the leaderboard and single bands to each other, since they observe the same counters.
+func checkCountersMonotonic(h history, r *result) {
+	operations := append(h.getSuccesses("totals", "stream", "export", "band", "leaderboard", "standing", "events"), h.getCommands("event").filter(operation.isSuccess)...)
+	observations, lastOfStream := map[string][]observation{}, map[string]uint64{}
+	for _, o := range operations {
+		for name, value := range extractCounters(o) {
+			observations[name] = append(observations[name], observation{value, &o})
+			if o.Kind == "stream" {
+				r.assert(value >= lastOfStream[o.Key+name], "%s fell from %d within a stream: %v", name, lastOfStream[o.Key+name], o)
+				lastOfStream[o.Key+name] = value
+			}
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(observations)) {
+		checkMonotonic(name, observations[name], r)
+	}
+}
+
+// checkTotalsConsistent: sections add up to their totals, and the leaderboard descends.
+func checkTotalsConsistent(h history, r *result) {
+	for _, o := range h.getSuccesses("totals", "stream", "standing") {
+		t, sum := decodeJSON[totals](o.Response), sectionTotals{}
+		for _, section := range t.Sections {
+			sum.Shakes, sum.Reports = sum.Shakes+section.Shakes, sum.Reports+section.Reports
+		}
+		r.assert(sum.Shakes == t.Shakes && sum.Reports == t.Reports, "sections add up to %+v: %v", sum, o)
+	}
+	for _, o := range h.getSuccesses("leaderboard", "standing") {
+		entries := decodeJSON[leaderboard](o.Response).Entries
+		r.assert(slices.IsSortedFunc(entries, func(a, b band) int { return cmp.Compare(b.Shakes, a.Shakes) }), "entries do not descend: %v", o)
+	}
+}
+
+// checkAtMostOnce: between two exports, no band gains more reports than it sent.
+func checkAtMostOnce(h history, r *result) {
+	type eventBand struct{ event, id uint64 }
+	seen := map[eventBand]band{}
+	for _, o := range h.getSuccesses("export") {
+		for _, b := range parseBands(o.Response) {
+			key := eventBand{getQueryEvent(o.Path), b.ID}
+			first, exists := seen[key]
+			if !exists {
+				seen[key] = b
+				continue
+			}
+			// Reports that were missing at the first export may have arrived since. After a reboot their number is unknown.
+			missingCount := uint64(sequenceWindow)
+			if first.Sequence >= first.Reports {
+				missingCount = min(first.Sequence-first.Reports, sequenceWindow)
+			}
+			if b.BootCount == first.BootCount && b.Sequence >= first.Sequence {
+				r.assert(b.Reports <= first.Reports+b.Sequence-first.Sequence+missingCount, "in event %d a band went from %+v to %+v", key.event, first, b)
+			}
+		}
+	}
+}
+
+// checkTotalsProgress: while bands report, some hub shows new reports at least every maxTotalsLag.
+func checkTotalsProgress(h history, r *result) {
+	var highest totals
+	var lastProgress time.Duration
+	for _, o := range h.getSuccesses("totals").filter(func(o operation) bool { return getQueryEvent(o.Path) == 0 }) {
+		if t := decodeJSON[totals](o.Response); t.Event > highest.Event || t.Event == highest.Event && t.Reports > highest.Reports {
+			r.assert(lastProgress == 0 || o.End-lastProgress <= maxTotalsLag, "totals did not advance from %v until %v", lastProgress, o.End)
+			highest, lastProgress = t, o.End
+		} else if o.Start-lastProgress > maxTotalsLag && lastProgress != 0 {
+			r.assert(false, "totals have not advanced since %v: %v", lastProgress, o)
+			lastProgress = 0
+		}
+	}
+}
+
+// checkCreated asserts that names, the final list by ID, has each acknowledged command once and no refused one.
+func checkCreated(commands history, names map[uint64]string, getID func(operation) uint64, r *result) {
+	for _, command := range commands.filter(operation.isDecided) {
+		var expected, actual []uint64
+		if command.isSuccess() {
+			expected = append(expected, getID(command))
+		}
+		for id, name := range names {
+			if name == decodeJSON[event](command.Request).Name {
+				actual = append(actual, id)
+			}
+		}
+		r.assert(slices.Equal(actual, expected), "%v is listed with the IDs %v", command, actual)
+	}
+}
+
+// checkEvents: each start takes effect once, and only after the event that its operator saw.
+func checkEvents(h history, r *result) {
+	names := map[uint64]string{}
+	for _, read := range h.getSuccesses("events") {
+		clear(names)
+		for _, e := range decodeJSON[eventList](read.Response).Events {
+			names[e.Number] = e.Name
+		}
+	}
+	r.assert(len(names) > 0, "no event is listed")
+	checkCreated(h.getCommands("event"), names, func(o operation) uint64 { return decodeJSON[event](o.Response).Number }, r)
+	for _, o := range h.getSuccesses("event") {
+		expected := decodeJSON[struct {
+			Current uint64 `json:"expected_current"`
+		}](o.Request)
+		r.assert(decodeJSON[event](o.Response).Number == expected.Current+1, "expected_current was ignored: %v", o)
+	}
+}
+
+// checkContests: each contest opens once, and a final standing never changes.
+func checkContests(h history, r *result) {
+	names := map[uint64]string{}
+	for _, read := range h.getSuccesses("final_contests") {
+		for _, c := range decodeJSON[contestList](read.Response).Contests {
+			names[c.ID] = c.Name
+		}
+	}
+	checkCreated(h.getCommands("contest"), names, func(o operation) uint64 { return decodeJSON[contest](o.Response).ID }, r)
+	firstFinals := map[uint64]operation{}
+	for _, read := range h.getSuccesses("standing") {
+		standing := decodeJSON[contest](read.Response)
+		if first, exists := firstFinals[standing.ID]; exists && (read.Start > first.End || standing.State == "final") {
+			r.assert(encodeJSON(decodeJSON[contest](first.Response)) == encodeJSON(standing), "a final standing changed: %v, then %v", first, read)
+		} else if !exists && standing.State == "final" {
+			firstFinals[standing.ID] = read
+		}
+	}
+}

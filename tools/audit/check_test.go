@@ -1,0 +1,141 @@
+package main
+
+import (
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+const (
+	firstCue   = `{"id":1,"revision":5,"start_frame":10,"effect":"solid","params":{"color":"#010203"},"fade":1e-9}`
+	secondCue  = `{"id":2,"revision":6,"start_frame":20,"effect":"solid","params":{"color":"#040506"},"number":"1"}`
+	seatA      = `"section":"A","row":"1","seat":"1"`
+	bandHeader = "band_id,section,row,seat,shakes,reports,worn,battery_percent,boot_count,sequence\n"
+)
+
+// validHistory has one operation on each line: label | kind | path | key | request | status | response. They run one after another.
+var validHistory = []string{
+	`ready|ready||||200|`,
+	`cue|cue||a|{"fade":1e-9}|201|` + firstCue,
+	`retry|cue||a|{"fade":1e-9}|201|` + firstCue,
+	`page|cues|/v1/cues?after=0|||200|{"cues":[` + firstCue + `]}`,
+	`go|go||b|{"expected_next":"1"}|200|{"revision":6}`,
+	`second go|go||c|{"expected_next":"1"}|200|{"revision":6,"repeated":true}`,
+	`frame|frame||||200|{"Frame":11,"Revision":5,"Color":"#010203","IsUniform":true}`,
+	`invalid|expect_401||||401|`,
+	`upload|upload|/v1/media/m|d||200|{"sha256":"sha256:01"}`,
+	`download|download|/v1/media/m|||200|sha256:01`,
+	`bind|bind|/v1/bindings/1|e|{` + seatA + `}|200|`,
+	`second bind|bind|/v1/bindings/2|f|{` + seatA + `}|409|`,
+	`swap|swap||g|{"old_band_id":1,"new_band_id":2}|200|`,
+	`binding|binding|/v1/bindings/2|||200|{` + seatA + `}`,
+	`event|event||h|{"name":"e","expected_current":1}|201|{"number":2}`,
+	`events|events||||200|{"current":{"number":2},"events":[{"number":1},{"number":2,"name":"e"}]}`,
+	`contest|contest||i|{"name":"c"}|201|{"id":1}`,
+	`contests|final_contests||||200|{"contests":[{"id":1,"name":"c"}]}`,
+	`standing|standing||||200|{"id":1,"state":"final","shakes":3,"sections":[{"shakes":3}]}`,
+	`second standing|standing||||200|{"id":1,"state":"final","shakes":3,"sections":[{"shakes":3}]}`,
+	`totals|totals|/v1/totals|||200|{"event":2,"reports":4,"sections":[{"reports":4}]}`,
+	`export|export|/v1/bands.csv?event=2|||200|` + bandHeader + "1,'=A,1,1,0,4,true,9,1,4",
+	`second totals|totals|/v1/totals|||200|{"event":2,"reports":5,"bands_seen":1,"sections":[{"reports":5}]}`,
+	`second export|export|/v1/bands.csv?event=2|||200|` + bandHeader + "1,'=A,1,1,0,6,true,9,1,6",
+	`stream|stream||s||200|{"event":2,"reports":7,"bands_seen":1,"sections":[{"reports":7}]}`,
+	`evacuate|evacuate||j||200|`,
+	`wait|setup||||200|`,
+	`evacuation|evacuation||||200|{"on":true,"confirmed_gateways":1}`,
+	`release|release||k||200|`,
+	`final|final_cues||||200|{"cues":[` + firstCue + "," + secondCue + `]}`,
+}
+
+// buildHistory parses validHistory after replacing oldText with newText in the line with label.
+func buildHistory(t *testing.T, label, oldText, newText string, interval time.Duration) history {
+	var operations []operation
+	for index, line := range validHistory {
+		if strings.HasPrefix(line, label+"|") {
+			if !strings.Contains(line, oldText) {
+				t.Fatalf("line %q does not contain %q", label, oldText)
+			}
+			line = strings.ReplaceAll(line, oldText, newText)
+		}
+		fields, start := strings.Split(line, "|"), time.Duration(index+1)*interval
+		operations = append(operations, operation{
+			Kind: fields[1], Path: fields[2], Key: fields[3], Request: fields[4], Status: int(parseNumber(fields[5])), Response: fields[6],
+			Start: start, End: start + time.Millisecond,
+		})
+	}
+	return newHistory(operations)
+}
+
+const defaultInterval = 800 * time.Millisecond
+
+func TestValidHistoryPassesEveryCheck(t *testing.T) {
+	var output strings.Builder
+	if !printResults(&output, runChecks(buildHistory(t, "", "", "", defaultInterval), true)) {
+		t.Error(output.String())
+	}
+}
+
+func TestEmptyHistoryFails(t *testing.T) {
+	if printResults(io.Discard, runChecks(nil, true)) {
+		t.Error("an empty history passed")
+	}
+}
+
+func TestEveryCheckDetectsAViolation(t *testing.T) {
+	cases := []struct{ check, label, oldText, newText string }{
+		{"idempotency", "retry", `"id":1`, `"id":3`},
+		{"idempotency", "retry", "|201|", "|409|"},
+		{"refusals", "invalid", "||401|", "||201|"},
+		{"refusals", "totals", "|200|", "|500|"},
+		{"recovery", "ready", "|200|", "|0|"},
+		{"recovery", "release", "|200|", "|503|"},
+		{"evacuation", "evacuation", "true", "false"},
+		{"evacuation", "evacuate", "|200|", "|503|"},
+		{"csv_text", "export", "'=A", "=A"},
+		{"cue_durability", "final", firstCue + ",", ""},
+		{"cue_durability", "final", firstCue, firstCue + "," + firstCue},
+		{"cue_durability", "final", `"number":"1"`, `"fade":2e-9`},
+		{"cue_order", "page", firstCue, ""},
+		{"cue_order", "page", `"start_frame":10`, `"start_frame":11`},
+		{"cue_order", "final", `"start_frame":20`, `"start_frame":9`},
+		{"go_once", "second go", "true", "false"},
+		{"go_once", "go", "|200|", "|409|"},
+		{"go_once", "final", `"number":"1"`, `"number":"2"`},
+		{"frames", "frame", "#010203", "#040506"},
+		{"frames", "frame", "true", "false"},
+		{"media", "download", "sha256:01", "sha256:02"},
+		{"bindings", "second bind", "|409|", "|200|"},
+		{"bindings", "swap", "|200|", "|409|"},
+		{"bindings", "binding", "|200|", "|404|"},
+		{"events", "events", `"name":"e"`, `"name":"x"`},
+		{"events", "event", `"expected_current":1`, `"expected_current":2`},
+		{"contests", "contest", "|201|", "|409|"},
+		{"contests", "second standing", `"shakes":3`, `"shakes":4`},
+		{"counters_monotonic", "second totals", `"reports":5`, `"reports":3`},
+		{"counters_monotonic", "totals", `"event":2`, `"event":1`},
+		{"counters_monotonic", "stream", `"reports":7`, `"reports":5`},
+		{"counters_monotonic", "second export", "0,6,true", "0,4,true"},
+		{"totals_consistent", "totals", `[{"reports":4}]`, `[{"reports":3}]`},
+		{"at_most_once", "second export", "0,6,true", "0,7,true"},
+		{"totals_progress", "", "", ""},
+	}
+	for _, c := range cases {
+		t.Run(c.check+"/"+c.label, func(t *testing.T) {
+			interval := defaultInterval
+			if c.check == "totals_progress" {
+				interval = maxTotalsLag
+			}
+			var r result
+			if checks[c.check](buildHistory(t, c.label, c.oldText, c.newText, interval), &r); len(r.violations) == 0 {
+				t.Errorf("replacing %q with %q gave no violation", c.oldText, c.newText)
+			}
+		})
+	}
+	for name := range checks {
+		if !slices.ContainsFunc(cases, func(c struct{ check, label, oldText, newText string }) bool { return c.check == name }) {
+			t.Errorf("check %s has no failing case", name)
+		}
+	}
+}
