@@ -35,7 +35,6 @@ func (c *Counts) Add(other Counts) {
 
 // SectionCounts are the totals of one section.
 type SectionCounts struct {
-	_       struct{} `cbor:",toarray"`
 	Shakes  uint64
 	Reports uint64
 }
@@ -79,7 +78,7 @@ func (b *bandState) getBootOrder(bootCount uint16) int16 { return int16(bootCoun
 type eventState struct {
 	number   uint32
 	counts   Counts
-	sections []SectionCounts // By index in the section table; may be shorter than it.
+	sections SectionList // By index in the section table; may be shorter than it.
 
 	bands     []bandState
 	bandIndex bandIndex
@@ -132,7 +131,7 @@ func (e *eventState) applyReport(report *radio.RawReport, bandSections map[uint3
 			e.scoreShakes(index, previous, band.telemetry, shakes)
 		}
 	}
-	section := extendTo(&e.sections, band.section)
+	section := extendTo((*[]SectionCounts)(&e.sections), band.section)
 	band.reports++
 	section.Reports++
 	e.counts.Reports++

@@ -6,7 +6,7 @@ import "slices"
 type Summary struct {
 	Counts Counts
 	// Sections is indexed like the shard's section table, and may be shorter than it.
-	Sections []SectionCounts
+	Sections SectionList
 }
 
 // Band is the result of one band in one event.

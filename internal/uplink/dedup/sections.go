@@ -37,6 +37,33 @@ func newSectionTable(sections []Section) *SectionTable {
 	return &SectionTable{sections, binary.LittleEndian.Uint64(hash.Sum(nil))}
 }
 
+// SectionList is the totals of each section. It encodes as varints, because a hub
+// at a million bands decodes half a million sections a second, which reflection makes slow.
+type SectionList []SectionCounts
+
+// MarshalBinary implements [encoding.BinaryMarshaler].
+func (l SectionList) MarshalBinary() ([]byte, error) {
+	data := make([]byte, 0, 4*len(l))
+	for _, counts := range l {
+		data = binary.AppendUvarint(binary.AppendUvarint(data, counts.Shakes), counts.Reports)
+	}
+	return data, nil
+}
+
+// UnmarshalBinary implements [encoding.BinaryUnmarshaler].
+func (l *SectionList) UnmarshalBinary(data []byte) error {
+	*l = make(SectionList, 0, len(data)/4)
+	for len(data) > 0 {
+		shakes, shakesSize := binary.Uvarint(data)
+		reports, reportsSize := binary.Uvarint(data[max(shakesSize, 0):])
+		if shakesSize <= 0 || reportsSize <= 0 {
+			return fmt.Errorf("totals of section %d are truncated", len(*l))
+		}
+		*l, data = append(*l, SectionCounts{shakes, reports}), data[shakesSize+reportsSize:]
+	}
+	return nil
+}
+
 // addSections returns a table that also has names, and the index of each of them in it.
 func (t *SectionTable) addSections(names []string, retiresOthers bool) (*SectionTable, []int32) {
 	sections := slices.Clone(t.Sections)

@@ -18,11 +18,17 @@ func sumSections[C comparable](replies map[int]shardReply, getCounts func(shardR
 	var sums []sectionSum[C]
 	var zero C
 	positions := map[string]int{}
+	// Shards normally have equal tables, so each name is looked up once for all of them. Zero means not yet.
+	ordinalsByTable := map[uint64][]int{}
 	for shard := range len(replies) {
 		shardCounts, table := getCounts(replies[shard]), replies[shard].SectionTable
 		if table == nil || len(shardCounts) > len(table.Sections) {
 			return nil, fmt.Errorf("shard %d gave counts that do not match its section table", shard)
 		}
+		if ordinalsByTable[table.Digest] == nil {
+			ordinalsByTable[table.Digest] = make([]int, len(table.Sections))
+		}
+		ordinals := ordinalsByTable[table.Digest]
 		for index, section := range table.Sections {
 			counts := zero
 			if index < len(shardCounts) {
@@ -31,12 +37,14 @@ func sumSections[C comparable](replies map[int]shardReply, getCounts func(shardR
 			if section.IsRetired && counts == zero {
 				continue
 			}
-			position, exists := positions[section.Name]
-			if !exists {
-				position, positions[section.Name] = len(sums), len(sums)
-				sums = append(sums, sectionSum[C]{name: section.Name})
+			if ordinals[index] == 0 {
+				if _, exists := positions[section.Name]; !exists {
+					positions[section.Name] = len(sums)
+					sums = append(sums, sectionSum[C]{name: section.Name})
+				}
+				ordinals[index] = positions[section.Name] + 1
 			}
-			add(&sums[position].counts, counts)
+			add(&sums[ordinals[index]-1].counts, counts)
 		}
 	}
 	if position, exists := positions[UnboundSection]; exists {
