@@ -71,6 +71,12 @@ func (a *agreement) setProgram(ctx context.Context, program *Program) {
 	}
 }
 
+func (a *agreement) addSubscribers(count int) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.onsets.subscriberCount += count
+}
+
 // callOtherHubs returns a channel that receives each call's error. Its capacity is the number of calls.
 func (a *agreement) callOtherHubs(ctx context.Context, method string, request any) <-chan error {
 	hubs := slices.DeleteFunc(slices.Clone(a.getHubs()), func(hub config.Member) bool { return hub.Name == a.endpoint.Name() })

@@ -13,7 +13,16 @@ const (
 	// lateDeliveryTime is added for a revision that has missed its start frame anyway. The cause is
 	// usually a fault or an overload, during which every step is slower.
 	lateDeliveryTime = 10 * time.Millisecond
+	// deliveryTime covers baseSubscriberCount subscribers. Each further one adds subscriberTime, which is
+	// twice what encoding and writing its frame takes.
+	baseSubscriberCount = 40
+	subscriberTime      = 500 * time.Microsecond
 )
+
+// getFanOutTime returns the further time that a hub with subscriberCount subscribers needs to send each one frame.
+func getFanOutTime(subscriberCount int) time.Duration {
+	return time.Duration(max(0, subscriberCount-baseSubscriberCount)) * subscriberTime
+}
 
 // onset is the first frame that a hub sends, given its newest revision. It matters for a cue that
 // commits too late for its start frame.
@@ -25,6 +34,8 @@ type onset struct {
 type scheduledProgram struct {
 	*Program
 	onset onset
+	// fanOutTime lengthens the time allowed for delivery, and the pauses while gateways' buffers refill.
+	fanOutTime time.Duration
 }
 
 // onsetTracker chooses the onset of a hub's program. It performs no I/O and reads no clock.
@@ -32,16 +43,18 @@ type onsetTracker struct {
 	current scheduledProgram
 	// announced is the earliest onset of the newest revision that another hub has announced.
 	announced onset
+	// subscriberCount is the number of gateways that the hub feeds.
+	subscriberCount int
 }
 
 // setProgram allows twice replyTime on top of deliveryTime, so that a hub with a slow link chooses a
 // later onset than the others do, and adopts theirs.
 func (t *onsetTracker) setProgram(program *Program, now venueclock.Reading, replyTime time.Duration) {
 	previous := t.current
-	if t.current = (scheduledProgram{Program: program}); program == nil || !now.IsSynchronized {
+	if t.current = (scheduledProgram{Program: program, fanOutTime: getFanOutTime(t.subscriberCount)}); program == nil || !now.IsSynchronized {
 		return
 	}
-	deliveredAt := now.Time.Add(deliveryTime + 2*replyTime)
+	deliveredAt := now.Time.Add(deliveryTime + t.current.fanOutTime + 2*replyTime)
 	frame := GetHandoffFrame(deliveredAt) + 1
 	switch {
 	case previous.Program == nil:

@@ -68,6 +68,17 @@ func TestSlowHubChoosesLaterOnset(t *testing.T) {
 	}
 }
 
+func TestManySubscribersDelayTheOnset(t *testing.T) {
+	for subscriberCount, expected := range map[int]uint32{baseSubscriberCount: 71, 107: 102} {
+		tracker := newRunningTracker()
+		tracker.subscriberCount = subscriberCount
+		tracker.setProgram(&Program{Picture: &testPicture{cueFrame: 100}}, readNearDeadline(-1), 0)
+		if frame := tracker.current.onset.Frame; frame != expected {
+			t.Errorf("%d subscribers: onset is frame %d, expected %d", subscriberCount, frame, expected)
+		}
+	}
+}
+
 func TestWaitForConfirmations(t *testing.T) {
 	const refused, silent = -1, 5000
 	for _, test := range []struct {

@@ -66,7 +66,7 @@ func (s *sender) writeFrames(writer messageWriter, program scheduledProgram, epo
 			continue
 		}
 		if result.frameCount == maxFrameCount {
-			result.delay = catchUpInterval
+			result.delay = catchUpInterval + program.fanOutTime
 			break
 		}
 		scene, err := program.Picture.GetScene(frame)

@@ -114,7 +114,7 @@ func TestSenderKeepsHalfSecondAtGateway(t *testing.T) {
 func TestRevisionIsResentNearestFirstFromOnset(t *testing.T) {
 	s, encoder, now := &sender{}, newTestEncoder(t, 1), radio.GetPlayTime(100)
 	fillBuffer(s, scheduledProgram{Program: &Program{Picture: &testPicture{}, Encoder: encoder}}, now)
-	revised := scheduledProgram{&Program{Picture: &testPicture{cueFrame: 101}, Encoder: encoder}, onset{Frame: 103}}
+	revised := scheduledProgram{Program: &Program{Picture: &testPicture{cueFrame: 101}, Encoder: encoder}, onset: onset{Frame: 103}}
 	var first frameRecorder
 	if result := s.writeFrames(&first, revised, testEpoch, now); result.delay != catchUpInterval || !slices.Equal(first.getNumbers(), []uint32{103}) {
 		t.Errorf("first write has frames %v and result %+v", first.getNumbers(), result)
@@ -125,7 +125,7 @@ func TestRevisionIsResentNearestFirstFromOnset(t *testing.T) {
 }
 
 func TestNewSubscriberGetsNothingBeforeOnset(t *testing.T) {
-	program := scheduledProgram{&Program{Picture: &testPicture{cueFrame: 101}, Encoder: newTestEncoder(t, 1)}, onset{Frame: 104}}
+	program := scheduledProgram{Program: &Program{Picture: &testPicture{cueFrame: 101}, Encoder: newTestEncoder(t, 1)}, onset: onset{Frame: 104}}
 	if frames, _ := fillBuffer(&sender{}, program, radio.GetPlayTime(100)); !slices.Equal(frames.getNumbers(), getRange(104, 117)) {
 		t.Errorf("sent frames %v", frames.getNumbers())
 	}

@@ -74,6 +74,8 @@ func (s *Server) SetAddresses(book *AddressBook) { s.addresses.Store(book) }
 func (s *Server) serveSubscriber(ctx context.Context, conn *transport.Conn, writer messageWriter) error {
 	s.subscribers.Inc()
 	defer s.subscribers.Dec()
+	s.agreement.addSubscribers(1)
+	defer s.agreement.addSubscribers(-1)
 	subscriber := &sender{gateway: conn.Peer().Index()}
 	timer := time.NewTimer(0)
 	defer timer.Stop()
