@@ -67,3 +67,12 @@ The arena for 14 s with `noise`, gateway 7 down from 3 to 6 s, and 8,000 bands r
 
 With collisions the storm lowers the hub's load, because the burst destroys its own reports and its neighbours' on air.
 That is why the default has none: it is the harsher case for the hub.
+
+## The arena on four cores
+
+`scenarios/arena.yaml` pinned to four cores of a busy machine was valid and broke no promise, with 99.983% on time; crowds used 1.0 core, checker included.
+One frame tore, at the first cue. I suspected the simulator's own start-up, but `perf` showed the hubs: that cue cost them 290 ms of CPU within 100 ms,
+which on four shared cores can delay a gateway.
+
+Running crowds at niceness 10 gave five perfect 3-second runs out of five, against three out of five, alternately. It is not kept: the checker's
+lag reads run in the crowd (worst lag 126 to 256 ms against 124 to 186), and on a machine with other work a low-priority crowd would starve and invalidate runs.

@@ -59,7 +59,8 @@ export async function fetchOnce(url, init = {}) {
   const response = await fetch(url, { ...init, cache: "no-store", headers: { ...init.headers, Authorization: `Bearer ${token}` } });
   if (response.ok) return response;
   // The demo's own paths, which are the only relative ones, also refuse a valid reader token.
-  if (response.status === 401 && !url.startsWith("/")) requestToken(token);
+  if (response.status === 401 && !url.startsWith("/")) requestToken(token, "The hub refused that token.");
+  if (response.status === 403) requestToken(token, "That needs the operator token. Press Escape to keep watching.");
   /** @type {{detail?: string, errors?: {location?: string, message: string}[]}} */
   const problem = await response.json().catch(() => ({}));
   const causes = (problem.errors ?? []).map((cause) => [cause.location, cause.message].filter(Boolean).join(": "));

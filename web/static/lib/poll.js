@@ -1,4 +1,4 @@
-// Repeats reads. A browser opens only six connections to a hub, so polls take turns and leave some for commands.
+// Repeats reads. Over plain HTTP a browser opens only six connections to a hub, so polls take turns and leave some for commands.
 
 import { isSigningIn } from "./session.js";
 import { Signal } from "./signal.js";

@@ -4,7 +4,8 @@ import { createElement } from "./dom.js";
 
 const storageKey = "serinth-token";
 
-const input = createElement("input", { id: "token", type: "password", required: true, autocomplete: "off" });
+// A header can hold only visible ASCII, and fetch would report anything else as a network failure.
+const input = createElement("input", { id: "token", type: "password", required: true, pattern: "\\s*[!-~]+\\s*", autocomplete: "off" });
 const explanation = createElement("p", { className: "hint" });
 const dialog = createElement("dialog", { id: "sign-in" },
   createElement("form", { method: "dialog", onsubmit: () => sessionStorage.setItem(storageKey, input.value.trim()) },
@@ -29,16 +30,12 @@ export function isSigningIn() {
   return dialog.open;
 }
 
-/** Opens the sign-in dialog, unless the token has changed since. @param {string} refusedToken */
-export function requestToken(refusedToken) {
+/** Opens the sign-in dialog, unless the token has changed since. @param {string} refusedToken @param {string} reason */
+export function requestToken(refusedToken, reason) {
   if (dialog.open || refusedToken !== getToken()) return;
-  explanation.textContent = refusedToken
-    ? "The hub refused that token."
-    : "Paste the operator token to run the show, or the reader token to watch it.";
+  explanation.textContent = reason;
   input.value = "";
   dialog.showModal();
 }
 
-// A header can hold only visible ASCII, and fetch would report anything else as a network failure.
-input.pattern = "\\s*[!-~]+\\s*";
-if (!getToken()) requestToken("");
+if (!getToken()) requestToken("", "Paste the operator token to run the show, or the reader token to watch it.");
