@@ -6,11 +6,13 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"reflect"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/serinth-live/serinth/client"
+	"github.com/serinth-live/serinth/internal/downlink/show"
 )
 
 func init() { registerCommand(newCueCommand) }
@@ -47,24 +49,28 @@ func newCueFireCommand() *cobra.Command {
 	})
 }
 
-// parseCueParams converts NAME=VALUE arguments. A value is a number if it looks like one, except for text; colors is a list.
+// parseCueParams converts NAME=VALUE arguments, each to the type of its parameter. The hub validates the result.
 func parseCueParams(args []string) (map[string]any, error) {
+	kinds := map[string]reflect.Kind{}
+	for field := range reflect.TypeFor[show.Params]().Fields() {
+		name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
+		kinds[name] = field.Type.Kind()
+	}
 	params := map[string]any{}
 	for _, arg := range args {
-		name, value, hasValue := strings.Cut(arg, "=")
-		var number float64
+		name, text, hasValue := strings.Cut(arg, "=")
+		var value any
 		switch {
 		case !hasValue || name == "":
 			return nil, fmt.Errorf("parameter %q is not of the form NAME=VALUE", arg)
 		case params[name] != nil:
 			return nil, fmt.Errorf("parameter %s is given twice", name)
-		case name == "colors":
-			params[name] = strings.Split(value, ",")
-		case name != "text" && json.Unmarshal([]byte(value), &number) == nil:
-			params[name] = number
-		default:
-			params[name] = value
+		case kinds[name] == reflect.Slice:
+			value = strings.Split(text, ",")
+		case kinds[name] == reflect.String || json.Unmarshal([]byte(text), &value) != nil || value == nil:
+			value = text
 		}
+		params[name] = value
 	}
 	return params, nil
 }
