@@ -58,6 +58,10 @@ func (s *numberedSource) run(ctx context.Context) {
 	}
 }
 
+func (s *numberedSource) getSendTime(number radio.Color) time.Time {
+	return time.Unix(0, s.sentAt[number].Load())
+}
+
 // listFrameNumbers returns the number in each universe of picture, sorted.
 func listFrameNumbers(picture []byte) (numbers []radio.Color) {
 	for universe := range slices.Chunk(picture, 510) {
@@ -68,8 +72,8 @@ func listFrameNumbers(picture []byte) (numbers []radio.Color) {
 }
 
 // BenchmarkLiveInput sends 365 universes at 44 Hz to the arena for 15 s, during which one input hub suffers a
-// fault. Latency runs from the sending of a source frame to the play time of the frame that hub 2 renders
-// from it. The simulated crowd's picture lags by up to a frame, so it shows only whether bands follow: its
+// fault. Latency runs from the sending of a source frame to the play time of the first frame in which hub 2
+// renders it or a later one. The simulated crowd's picture lags by up to a frame, so it shows only whether bands follow: its
 // longest still is accurate to about a frame. Use -benchtime 1x.
 func BenchmarkLiveInput(b *testing.B) {
 	for _, event := range []scenario.Event{
@@ -112,7 +116,6 @@ func measureLiveInput(b *testing.B, event scenario.Event) {
 	receivedCount := max(report.Hubs[0].Inputs[0].Packets["accepted"], report.Hubs[1].Inputs[0].Packets["accepted"])
 	b.ReportMetric(float64(source.packetCount-receivedCount), "lost-packets")
 	b.ReportMetric(float64(source.packetCount), "sent-packets")
-	b.ReportMetric(float64(len(latencies)), "frames-seen")
 	slices.Sort(latencies)
 	for _, percentile := range []int{0, 50, 99, 100} {
 		b.ReportMetric(latencies[(len(latencies)-1)*percentile/100].Seconds()*1000, fmt.Sprintf("p%d-ms", percentile))
@@ -133,12 +136,14 @@ func findLongestStill(ctx context.Context, cluster *simtest.Cluster) (longest ti
 	return longest
 }
 
-// watchOutput returns the latency of each frame that hub 2 renders, and reports those that repeat or mix source frames.
+// watchOutput returns the latency of each source frame, and reports the frames of hub 2 that mix or repeat them.
+// A repeat is correct if the source sent nothing for a frame interval, and is then reported as a source gap.
 func watchOutput(b *testing.B, cluster *simtest.Cluster, source *numberedSource, duration time.Duration) (latencies []time.Duration) {
 	origin, readFrame := findVenueOrigin(b, cluster), newFrameReader(b, cluster, "hub/2")
 	var lastFrame uint32
 	var lastNumber radio.Color
-	var repeatedCount, mixedCount float64
+	var repeatedNumbers []radio.Color
+	var frameCount, mixedCount float64
 	for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(8 * time.Millisecond) {
 		frame, picture := readFrame()
 		if frame <= lastFrame {
@@ -148,12 +153,25 @@ func watchOutput(b *testing.B, cluster *simtest.Cluster, source *numberedSource,
 		if numbers[0] != numbers[len(numbers)-1] {
 			mixedCount++
 		} else if numbers[0] == lastNumber {
-			repeatedCount++
+			repeatedNumbers = append(repeatedNumbers, lastNumber)
+		}
+		// After a frame that this observer missed, it cannot tell which frame first showed a source frame.
+		for number := lastNumber + 1; frame == lastFrame+1 && number <= numbers[0]; number++ {
+			latencies = append(latencies, origin.Add(time.Duration(radio.GetPlayTime(frame))).Sub(source.getSendTime(number)))
 		}
 		lastFrame, lastNumber = frame, numbers[0]
-		latencies = append(latencies, origin.Add(time.Duration(radio.GetPlayTime(frame))).Sub(time.Unix(0, source.sentAt[lastNumber].Load())))
+		frameCount++
 	}
-	b.ReportMetric(repeatedCount, "repeated-frames")
+	var gapCount float64
+	for _, number := range repeatedNumbers {
+		gap := source.getSendTime(number + 1).Sub(source.getSendTime(number))
+		if b.Logf("source frame %d was repeated; the next was sent %v after it", number, gap); gap >= radio.FrameInterval {
+			gapCount++
+		}
+	}
+	b.ReportMetric(frameCount, "frames-seen")
+	b.ReportMetric(float64(len(repeatedNumbers)), "repeated-frames")
+	b.ReportMetric(gapCount, "repeats-in-source-gaps")
 	b.ReportMetric(mixedCount, "mixed-frames")
 	return latencies
 }
