@@ -40,8 +40,7 @@ type BindingImport struct {
 
 // BindingImportResult is the outcome of a [BindingImport].
 type BindingImportResult struct {
-	BoundCount     int `json:"bound"`
-	UnappliedCount int `json:"unapplied" doc:"Rows that a concurrent request has overridden"`
+	BoundCount int `json:"bound"`
 }
 
 // PendingBindings lists the bands that have not yet reported their newest address, newest change first.
@@ -74,7 +73,7 @@ func (c *Client) GetBinding(ctx context.Context, bandID uint32) (Binding, error)
 	return doJSON[Binding](ctx, c, Request{Path: getBindingPath(bandID)})
 }
 
-// ImportBindings applies a file as one change. A file with an invalid row changes nothing.
+// ImportBindings applies a file as one change. It binds every row or none.
 func (c *Client) ImportBindings(ctx context.Context, request BindingImport) (BindingImportResult, error) {
 	return doJSON[BindingImportResult](ctx, c, Request{Method: http.MethodPost, Path: "/v1/bindings", Body: request, IsBulk: true})
 }

@@ -102,9 +102,7 @@ func newBindingImportCommand() *cobra.Command {
 		if err != nil {
 			return nil, nil, fmt.Errorf("%s: %w", args[0], err)
 		}
-		return result, func(w io.Writer) {
-			fmt.Fprintf(w, "Bound %d bands; %d rows were overridden by concurrent requests.\n", result.BoundCount, result.UnappliedCount)
-		}, nil
+		return result, func(w io.Writer) { fmt.Fprintf(w, "Bound %d bands.\n", result.BoundCount) }, nil
 	})
 }
 

@@ -53,15 +53,20 @@ func (s *Server) AddBindingOperations(tracker *seating.Tracker) {
 	Register(s, Operation{Route: "PUT /v1/bindings/{band_id}", ID: "bindBand", Summary: "Put a band in a seat or a standing zone"},
 		func(ctx context.Context, input *bindInput) (*Response[client.Binding], error) {
 			location := venue.NewLocation(input.Body.Section, input.Body.Row, input.Body.Seat)
-			return o.confirmChange(ctx, s.seating.Bind(ctx, input.IdempotencyKey, input.BandID, location, input.Body.IsReplacing), input.BandID)
+			verdict, err := s.seating.Bind(ctx, input.IdempotencyKey, input.BandID, location, input.Body.IsReplacing)
+			return o.confirmChange(ctx, input.BandID, verdict, err)
 		})
 	Register(s, Operation{Route: "DELETE /v1/bindings/{band_id}", ID: "unbindBand", Summary: "Retire a band"},
 		func(ctx context.Context, input *unbindInput) (*Response[client.Binding], error) {
-			return o.confirmChange(ctx, s.seating.Unbind(ctx, input.IdempotencyKey, input.BandID), input.BandID)
+			verdict, err := s.seating.Unbind(ctx, input.IdempotencyKey, input.BandID)
+			response, err := o.confirmChange(ctx, input.BandID, verdict, err)
+			response.Body.IsRetired = true
+			return response, err
 		})
 	Register(s, Operation{Route: "POST /v1/bindings/swap", ID: "swapBand", Summary: "Give a new band an old one's seat, and retire the old one"},
 		func(ctx context.Context, input *swapInput) (*Response[client.Binding], error) {
-			return o.confirmChange(ctx, s.seating.Swap(ctx, input.IdempotencyKey, input.Body.OldBandID, input.Body.NewBandID), input.Body.NewBandID)
+			verdict, err := s.seating.Swap(ctx, input.IdempotencyKey, input.Body.OldBandID, input.Body.NewBandID)
+			return o.confirmChange(ctx, input.Body.NewBandID, verdict, err)
 		})
 	Register(s, Operation{Route: "GET /v1/bindings/{band_id}", ID: "getBinding", Summary: "Read a band's seat, linearizably"},
 		func(ctx context.Context, input *BandPath) (*Response[client.Binding], error) {
@@ -75,11 +80,11 @@ func (s *Server) AddBindingOperations(tracker *seating.Tracker) {
 		Class: ClassBulk, MaxBodySize: maxVenueBodySize, HasFileBody: true,
 	}, func(ctx context.Context, input *importBindingsInput) (*Response[client.BindingImportResult], error) {
 		options := venue.ImportOptions{Encoding: input.Body.Encoding}
-		rowCount, overriddenCount, err := s.seating.Import(ctx, input.IdempotencyKey, bytes.NewReader(input.Body.CSV), options, input.Body.IsExclusive)
+		boundCount, err := s.seating.Import(ctx, input.IdempotencyKey, bytes.NewReader(input.Body.CSV), options, input.Body.IsExclusive)
 		if err == nil {
 			err = s.waitForShards(ctx)
 		}
-		return NewResponse(client.BindingImportResult{BoundCount: rowCount - overriddenCount, UnappliedCount: overriddenCount}), err
+		return NewResponse(client.BindingImportResult{BoundCount: boundCount}), err
 	})
 	Register(s, Operation{Route: "POST /v1/bindings/resend", ID: "resendAddresses", Summary: "Broadcast every seated band's address", Class: ClassBulk},
 		func(ctx context.Context, input *Idempotent) (*struct{}, error) {
@@ -106,15 +111,18 @@ func (s *Server) waitForShards(ctx context.Context) error {
 	return s.machine.WaitForShardBindings(ctx, index)
 }
 
-// confirmChange returns the band's binding after a change with the result err.
-func (o bindingOperations) confirmChange(ctx context.Context, err error, bandID uint32) (*Response[client.Binding], error) {
+// confirmChange describes the band's binding as a change left it, once the shards have that change.
+func (o bindingOperations) confirmChange(ctx context.Context, bandID uint32, verdict seating.Verdict, err error) (*Response[client.Binding], error) {
 	if err == nil {
-		err = o.waitForShards(ctx)
+		err = o.machine.WaitForShardBindings(ctx, verdict.Index)
 	}
-	if err != nil {
-		return nil, err
-	}
-	return o.getBinding(bandID)
+	location := verdict.Location
+	described := client.Binding{BandID: bandID, Section: location.Section, Row: location.Row, Seat: location.Seat, IsPending: verdict.IsReaddressed}
+	o.seating.ReadTable(func(table *seating.Table) { // An earlier change may still be pending.
+		binding, isKnown := table.FindBinding(bandID)
+		described.IsPending = described.IsPending || isKnown && o.tracker.IsPending(binding)
+	})
+	return NewResponse(described), err
 }
 
 func (o bindingOperations) getBinding(bandID uint32) (*Response[client.Binding], error) {

@@ -18,22 +18,10 @@ type Request struct {
 	Seat   int32
 }
 
-// ResolveLocation returns the [Request.Seat] that stands for location.
-func (t *Table) ResolveLocation(location venue.Location) (int32, error) {
-	seats := t.findSeats(location)
-	if len(seats) == 0 {
-		return 0, fmt.Errorf("%v is not in the venue", location)
-	}
-	return seats[0], nil
-}
-
-// IsZone reports whether seat is a position of a standing zone.
-func (t *Table) IsZone(seat int32) bool { return t.venue.Seats[seat].Seat == "" }
-
-// IsFulfilled reports whether the band is where request asks.
-func (t *Table) IsFulfilled(request Request) bool {
+// isFulfilled reports whether the band is where request asks.
+func (t *Table) isFulfilled(request Request) bool {
 	seat, isSeated := t.FindSeat(request.BandID)
-	return isSeated && (seat == request.Seat || t.IsZone(seat) && t.venue.GetLocation(seat) == t.venue.GetLocation(request.Seat))
+	return isSeated && (seat == request.Seat || t.isZone(seat) && t.venue.GetLocation(seat) == t.venue.GetLocation(request.Seat))
 }
 
 // checkBind returns the request for a single binding, or why it is refused.
@@ -41,14 +29,14 @@ func (t *Table) checkBind(bandID uint32, location venue.Location, isReplacing bo
 	if err := t.checkNewBand(bandID); err != nil {
 		return Request{}, err
 	}
-	seat, err := t.ResolveLocation(location)
+	seat, err := t.resolveLocation(location)
 	request := Request{bandID, seat}
 	switch {
-	case err != nil || t.IsFulfilled(request):
+	case err != nil || t.isFulfilled(request):
 		return request, err
-	case t.IsZone(seat) && !slices.ContainsFunc(t.findSeats(location), func(seat int32) bool { return t.bandBySeat[seat] == 0 }):
+	case t.isZone(seat) && !slices.ContainsFunc(t.findSeats(location), func(seat int32) bool { return t.bandBySeat[seat] == 0 }):
 		return request, fmt.Errorf("%w: %v is full", control.ErrConflict, location)
-	case !t.IsZone(seat) && t.bandBySeat[seat] != 0 && !isReplacing:
+	case !t.isZone(seat) && t.bandBySeat[seat] != 0 && !isReplacing:
 		return request, fmt.Errorf("%w: %v already has band %d; swap or replace it", control.ErrConflict, location, t.bandBySeat[seat])
 	}
 	return request, nil
@@ -79,18 +67,24 @@ func (t *Table) checkSwap(oldBandID, newBandID uint32) (int32, error) {
 	return seat, nil
 }
 
-// isSwapped reports whether oldBandID is retired and newBandID has its last seat.
-func (t *Table) isSwapped(oldBandID, newBandID uint32) bool {
-	old, isKnown := t.records[oldBandID]
-	return isKnown && oldBandID != newBandID && newBandID != 0 && t.isSeated(newBandID, old)
-}
-
 // replaceBand retires the band in seat and gives the seat to newBandID, unless that is 0.
 func (t *Table) replaceBand(seat int32, newBandID uint32) {
 	t.readdress(t.bandBySeat[seat], seat)
 	if t.bandBySeat[seat] = newBandID; newBandID != 0 {
 		t.readdress(newBandID, seat)
 	}
+}
+
+// importRequests returns a new table in which all requests are fulfilled, or why there is none.
+func (t *Table) importRequests(requests []Request, isExclusive bool) (*Table, error) {
+	next := t.Clone()
+	if unfulfilled := next.bindAll(requests, isExclusive); len(unfulfilled) > 0 {
+		zone, bandID := t.venue.GetLocation(unfulfilled[0].Seat), unfulfilled[0].BandID
+		return nil, fmt.Errorf("%w: %v is full; %d bands have no position, the first being %d", control.ErrConflict, zone, len(unfulfilled), bandID)
+	} else if len(next.records) > MaxBandCount {
+		return nil, fmt.Errorf("%w: there would be over %d seated and retired bands; use replace_all", control.ErrConflict, MaxBandCount)
+	}
+	return next, nil
 }
 
 // bindAll fulfils requests as one change, in which bands may exchange seats. A band that loses its seat is retired.
@@ -106,7 +100,7 @@ func (t *Table) bindAll(requests []Request, isExclusive bool) (unfulfilled []Req
 		defer t.forgetOldRetired()
 		isKept := make([]bool, len(t.bandBySeat))
 		for _, request := range requests {
-			if t.IsFulfilled(request) {
+			if t.isFulfilled(request) {
 				isKept[t.records[request.BandID].seat] = true
 			}
 		}
@@ -116,7 +110,7 @@ func (t *Table) bindAll(requests []Request, isExclusive bool) (unfulfilled []Req
 			}
 		}
 	}
-	moves := slices.DeleteFunc(slices.Clone(requests), t.IsFulfilled)
+	moves := slices.DeleteFunc(slices.Clone(requests), t.isFulfilled)
 	for _, move := range moves {
 		if seat, isSeated := t.FindSeat(move.BandID); isSeated {
 			vacate(seat)
@@ -125,7 +119,7 @@ func (t *Table) bindAll(requests []Request, isExclusive bool) (unfulfilled []Req
 	candidatesByZone := map[int32][]int32{}
 	for _, move := range moves {
 		seat, isFound := move.Seat, true
-		if t.IsZone(seat) {
+		if t.isZone(seat) {
 			seat, isFound = t.findFreePosition(seat, candidatesByZone)
 		}
 		if !isFound {

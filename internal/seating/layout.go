@@ -2,6 +2,7 @@ package seating
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"sort"
 	"strings"
@@ -80,3 +81,15 @@ func (l *layout) matchSeats(other *layout, visit func(seat, otherSeat int32)) {
 		}
 	}
 }
+
+// resolveLocation returns the [Request.Seat] that stands for location.
+func (l *layout) resolveLocation(location venue.Location) (int32, error) {
+	seats := l.findSeats(location)
+	if len(seats) == 0 {
+		return 0, fmt.Errorf("%v is not in the venue", location)
+	}
+	return seats[0], nil
+}
+
+// isZone reports whether seat is a position of a standing zone.
+func (l *layout) isZone(seat int32) bool { return l.venue.Seats[seat].Seat == "" }

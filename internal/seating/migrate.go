@@ -16,6 +16,7 @@ func newTable(l *layout, index uint64) *Table {
 // A band gets a new version only if its address changes.
 func (t *Table) migrate(l *layout, index uint64) *Table {
 	next := &Table{Index: index, RebuildIndex: index, layout: l, bandBySeat: make([]uint32, len(l.venue.Seats)), records: map[uint32]record{}}
+	next.verdicts = t.verdicts
 	isCarried := make([]bool, len(l.venue.Seats))
 	nextSeats := make([]int32, len(t.bandBySeat))
 	for seat := range nextSeats {

@@ -1,9 +1,10 @@
 package seating
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
-	"sync"
 	"time"
 
 	"github.com/serinth-live/serinth/internal/control"
@@ -16,18 +17,6 @@ const retryDelay = 200 * time.Millisecond
 func (s *Service) Run(ctx context.Context) error {
 	s.repeatOnChange(ctx, "replay the bindings", s.replayChanges, s.state.Changed)
 	return nil
-}
-
-// RunAsLeader moves the bindings to each new venue and writes checkpoints, until ctx ends.
-func (s *Service) RunAsLeader(ctx context.Context) {
-	var workers sync.WaitGroup
-	workers.Go(func() {
-		s.repeatOnChange(ctx, "move the bindings to the new venue", s.followVenue, s.machine.Venue.Changed)
-	})
-	workers.Go(func() {
-		s.repeatOnChange(ctx, "write a checkpoint of the bindings", s.writeCheckpoint, s.tableIndex.Changed)
-	})
-	workers.Wait()
 }
 
 // repeatOnChange calls step at first, after each change, and shortly after each failure.
@@ -84,25 +73,35 @@ func (s *Service) setTable(table *Table) {
 	table.getOrder() // Sort now rather than at the first gate scan.
 }
 
-// applySingleChange changes only the index if c is refused.
 func (t *Table) applySingleChange(c change) {
 	t.Index = c.Index
+	t.addVerdict(c.BandID, t.trySingleChange(c))
+}
+
+// trySingleChange changes nothing if it returns an error.
+func (t *Table) trySingleChange(c change) error {
 	switch c.Kind {
 	case kindBind:
-		if request, err := t.checkBind(c.BandID, c.Location, c.IsReplacing); err == nil {
+		request, err := t.checkBind(c.BandID, c.Location, c.IsReplacing)
+		if err == nil {
 			t.bindAll([]Request{request}, false)
 		}
+		return err
 	case kindSwap:
-		if seat, err := t.checkSwap(c.OldBandID, c.BandID); err == nil {
+		seat, err := t.checkSwap(c.OldBandID, c.BandID)
+		if err == nil {
 			t.replaceBand(seat, c.BandID)
 		}
+		return err
 	case kindUnbind:
-		if seat, isSeated := t.FindSeat(c.BandID); isSeated {
-			t.replaceBand(seat, 0)
+		if r, isKnown := t.records[c.BandID]; !isKnown {
+			return fmt.Errorf("%w: band %d has no seat", control.ErrNotFound, c.BandID)
+		} else if t.isSeated(c.BandID, r) {
+			t.replaceBand(r.seat, 0)
 		}
-	default:
-		panic(fmt.Sprintf("seating: change at log index %d has the kind %q, which is unknown to this version of serinth", c.Index, c.Kind))
+		return nil
 	}
+	panic(fmt.Sprintf("seating: change at log index %d has the kind %q, which is unknown to this version of serinth", c.Index, c.Kind))
 }
 
 // applyBulkChange returns a new table, so that readers are not kept waiting.
@@ -116,13 +115,19 @@ func (s *Service) applyBulkChange(ctx context.Context, c change) (*Table, error)
 		}
 		return s.table.migrate(l, c.Index), nil
 	}
-	table := s.table.Clone()
+	// The shallow copy takes over from s.table, and shares its seats and records.
+	table := new(*s.table)
 	table.Index = c.Index
-	if c.Kind == kindReaddress {
+	var refusal error
+	switch {
+	case c.Kind == kindReaddress:
+		table = table.Clone()
 		for binding := range table.ListSeated() {
 			table.readdress(binding.BandID, binding.Seat)
 		}
-	} else if c.VenueHash == table.hash {
+	case c.VenueHash != table.hash:
+		refusal = fmt.Errorf("%w: the venue changed during the import; repeat it", control.ErrConflict)
+	default:
 		data, err := s.machine.Blobs.Get(ctx, c.Requests)
 		if err != nil {
 			return nil, err
@@ -131,8 +136,11 @@ func (s *Service) applyBulkChange(ctx context.Context, c change) (*Table, error)
 		if err != nil {
 			return nil, err
 		}
-		table.bindAll(requests, c.IsReplacing)
+		var next *Table
+		next, refusal = table.importRequests(requests, c.IsReplacing)
+		table = cmp.Or(next, table)
 	}
+	table.addVerdict(0, refusal)
 	return table, nil
 }
 
@@ -145,7 +153,14 @@ func (s *Service) loadCheckpoint(ctx context.Context, c checkpoint) (*Table, err
 	if err != nil {
 		return nil, err
 	}
-	return decodeCheckpoint(data, l, c)
+	table, err := decodeCheckpoint(data, l, c)
+	if err != nil {
+		return nil, err
+	}
+	if data, err = s.machine.Blobs.Get(ctx, c.Verdicts); err == nil {
+		err = json.Unmarshal(data, &table.verdicts)
+	}
+	return table, err
 }
 
 // loadLayout shares the machine's copy of the current venue, and decodes only an earlier one.
@@ -169,28 +184,4 @@ func (s *Service) loadLayout(ctx context.Context, hash control.Hash) (*layout, e
 		return nil, err
 	}
 	return newLayout(hash, v, venue.NewTiling(v)), nil
-}
-
-func (s *Service) followVenue(ctx context.Context) (err error) {
-	if s.machine.Venue.Get().Hash != s.state.Get().VenueHash {
-		_, err = s.addChange.Submit(ctx, "", change{Kind: kindVenue})
-	}
-	return err
-}
-
-func (s *Service) writeCheckpoint(ctx context.Context) error {
-	var table *Table
-	s.ReadTable(func(current *Table) {
-		if state := s.state.Get(); current.Index > state.Checkpoint.Index && state.isCheckpointDue(len(current.bandBySeat)) {
-			table = current.Clone()
-		}
-	})
-	if table == nil {
-		return nil
-	}
-	hash, err := s.machine.Blobs.Put(ctx, table.encodeCheckpoint())
-	if err == nil {
-		_, err = s.setCheckpoint.Submit(ctx, "", checkpoint{table.Index, table.RebuildIndex, hash, table.hash})
-	}
-	return err
 }

@@ -3,6 +3,7 @@ package seating
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
@@ -25,6 +26,8 @@ var (
 	freeSeat  = venue.Location{Section: "A", Row: "1", Seat: "2"}
 	zone      = venue.Location{Section: "Floor"}
 )
+
+func getError(_ Verdict, err error) error { return err }
 
 func startWorker(t *testing.T, run func(context.Context) error) {
 	var worker sync.WaitGroup
@@ -89,7 +92,9 @@ func TestOneOfTwoGatesGetsSeat(t *testing.T) {
 	var gates sync.WaitGroup
 	results := make([]error, 2)
 	for index := range results {
-		gates.Go(func() { results[index] = services[index].Bind(t.Context(), "", uint32(20+index), freeSeat, false) })
+		gates.Go(func() {
+			results[index] = getError(services[index].Bind(t.Context(), "", uint32(20+index), freeSeat, false))
+		})
 	}
 	gates.Wait()
 	winner := slices.Index(results, nil)
@@ -104,20 +109,20 @@ func TestOneOfTwoGatesGetsSeat(t *testing.T) {
 func TestRefusalsChangeNothing(t *testing.T) {
 	s, ctx := newServices(t)[1], t.Context()
 	importFile := func(rows string) error {
-		_, _, err := s.Import(ctx, "", strings.NewReader("band_id,section,row,seat\n"+rows), venue.ImportOptions{}, true)
+		_, err := s.Import(ctx, "", strings.NewReader("band_id,section,row,seat\n"+rows), venue.ImportOptions{}, true)
 		return err
 	}
-	if err := errors.Join(s.Bind(ctx, "", 21, zone, false), s.Bind(ctx, "", 21, zone, false), s.Bind(ctx, "", 22, zone, false)); err != nil {
+	if err := errors.Join(getError(s.Bind(ctx, "", 21, zone, false)), getError(s.Bind(ctx, "", 21, zone, false)), getError(s.Bind(ctx, "", 22, zone, false))); err != nil {
 		t.Fatal(err)
 	}
 	for expected, err := range map[string]error{
-		"already has band 11":          s.Bind(ctx, "", 30, takenSeat, false),
-		`zone "Floor" is full`:         s.Bind(ctx, "", 30, zone, true),
-		`zone "A" is not in`:           s.Bind(ctx, "", 30, venue.Location{Section: "A"}, false),
-		"new band 21 is already":       s.Swap(ctx, "", 11, 21),
-		"new band 11 is already":       s.Swap(ctx, "", 11, 11),
-		"old band 31 has no seat":      s.Swap(ctx, "", 31, 30),
-		"band 32 has no seat":          s.Unbind(ctx, "", 32),
+		"already has band 11":          getError(s.Bind(ctx, "", 30, takenSeat, false)),
+		`zone "Floor" is full`:         getError(s.Bind(ctx, "", 30, zone, true)),
+		`zone "A" is not in`:           getError(s.Bind(ctx, "", 30, venue.Location{Section: "A"}, false)),
+		"new band 21 is already":       getError(s.Swap(ctx, "", 11, 21)),
+		"new band 11 is already":       getError(s.Swap(ctx, "", 11, 11)),
+		"old band 31 has no seat":      getError(s.Swap(ctx, "", 31, 30)),
+		"band 32 has no seat":          getError(s.Unbind(ctx, "", 32)),
 		`line 3: section "A", row "9"`: importFile("30,A,1,2\n31,A,9,1\n"),
 		"also given to band 30":        importFile("30,A,1,2\n31,A,1,2\n"),
 		"duplicate band_id":            importFile("30,A,1,2\n30,A,1,1\n"),
@@ -134,17 +139,17 @@ func TestRefusalsChangeNothing(t *testing.T) {
 func TestScansSurviveNewVenueAndCheckpoint(t *testing.T) {
 	services, ctx := newServices(t), t.Context()
 	s := services[1]
-	if err := errors.Join(s.Bind(ctx, "", 12, freeSeat, false), s.Swap(ctx, "key", 11, 13), s.Swap(ctx, "key", 11, 13)); err != nil {
+	if err := errors.Join(getError(s.Bind(ctx, "", 12, freeSeat, false)), getError(s.Swap(ctx, "key", 11, 13)), getError(s.Swap(ctx, "key", 11, 13))); err != nil {
 		t.Fatal(err)
 	}
-	if rowCount, overriddenCount, err := s.Import(ctx, "", strings.NewReader("Seat;Row;Section;Band\n;;Floor;21\n"), venue.ImportOptions{}, false); err != nil || rowCount != 1 || overriddenCount != 0 {
-		t.Fatalf("import gave %d rows, %d overridden and error %v", rowCount, overriddenCount, err)
+	if rowCount, err := s.Import(ctx, "", strings.NewReader("Seat;Row;Section;Band\n;;Floor;21\n"), venue.ImportOptions{}, false); err != nil || rowCount != 1 {
+		t.Fatalf("import gave %d rows and error %v", rowCount, err)
 	}
 	// The new file adds a seat, reverses two, and names a band for a position that had none.
 	setVenue(t, s, "section,row,seat,x,y,band_id\nB,1,1,9,0,14\nA,1,2,1,0,\nA,1,1,0,0,11\nFloor,,,2,0,\nFloor,,,3,0,22\n")
 	expectSeats(t, s, 14, 12, 13, 21, 22)
 	waitUntil(t, "a checkpoint replaces the changes", func() bool { return len(s.state.Get().Changes) == 0 })
-	if err := s.Unbind(ctx, "", 12); err != nil {
+	if err := getError(s.Unbind(ctx, "", 12)); err != nil {
 		t.Fatal(err)
 	}
 	startWorker(t, services[2].Run)
@@ -166,7 +171,7 @@ func TestBandIsPendingUntilItReportsItsVersion(t *testing.T) {
 			return err == nil && slices.EqualFunc(pending, expected, func(binding Binding, bandID uint32) bool { return binding.BandID == bandID })
 		})
 	}
-	if err := s.Swap(t.Context(), "", 11, 12); err != nil {
+	if err := getError(s.Swap(t.Context(), "", 11, 12)); err != nil {
 		t.Fatal(err)
 	}
 	bindings := expectSeats(t, s, 12, 0, 0, 0)
@@ -180,5 +185,39 @@ func TestBandIsPendingUntilItReportsItsVersion(t *testing.T) {
 	waitForPending(11)
 	if tracker.IsPending(bindings[12]) {
 		t.Error("the new band is pending after reporting its version")
+	}
+}
+
+func TestRepeatedRequestGetsItsFirstVerdict(t *testing.T) {
+	services, ctx := newServices(t), t.Context()
+	submitAll := func(s *Service) (outcomes []string) {
+		addOutcome := func(verdict Verdict, err error) {
+			outcomes = append(outcomes, fmt.Sprint(verdict.Location, verdict.IsReaddressed, err))
+		}
+		addOutcome(s.Unbind(ctx, "a", 21))
+		addOutcome(s.Bind(ctx, "b", 21, freeSeat, false))
+		addOutcome(s.Bind(ctx, "c", 22, freeSeat, true))
+		addOutcome(s.Swap(ctx, "d", 21, 22)) // The table looks as if this swap had happened.
+		addOutcome(s.Swap(ctx, "e", 22, 23))
+		addOutcome(s.Unbind(ctx, "f", 23))
+		_, err := s.Import(ctx, "g", strings.NewReader("band_id,section,row,seat\n31,Floor,,\n"), venue.ImportOptions{}, false)
+		addOutcome(Verdict{}, err)
+		_, err = s.Import(ctx, "h", strings.NewReader("band_id,section,row,seat\n32,Floor,,\n33,Floor,,\n"), venue.ImportOptions{}, true)
+		addOutcome(Verdict{}, err)
+		return outcomes
+	}
+	first := submitAll(services[0])
+	for index, outcome := range first {
+		if isRefused := index == 0 || index == 3; isRefused == strings.HasSuffix(outcome, "<nil>") {
+			t.Errorf("outcome %d is %s", index, outcome)
+		}
+	}
+	waitUntil(t, "a checkpoint replaces the changes", func() bool { return len(services[0].state.Get().Changes) == 0 })
+	startWorker(t, services[2].Run)
+	for _, s := range services {
+		if again := submitAll(s); !slices.Equal(again, first) {
+			t.Errorf("repeated requests gave %q, expected %q", again, first)
+		}
+		expectSeats(t, s, 0, 0, 32, 33)
 	}
 }

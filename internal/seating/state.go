@@ -41,12 +41,14 @@ func (c change) isBulk() bool {
 	return c.Kind == kindVenue || c.Kind == kindImport || c.Kind == kindReaddress
 }
 
-// checkpoint names a blob with the table at Index.
+// checkpoint names the blobs with the table at Index.
 type checkpoint struct {
 	Index        uint64       `json:"index"`
 	RebuildIndex uint64       `json:"rebuild_index"`
 	Table        control.Hash `json:"table"`
 	VenueHash    control.Hash `json:"venue_hash"`
+	// Verdicts is the JSON of the table's verdicts.
+	Verdicts control.Hash `json:"verdicts"`
 }
 
 // state is the package's section of the control state.

@@ -42,6 +42,8 @@ type Table struct {
 	*layout
 	bandBySeat []uint32
 	records    map[uint32]record
+	// verdicts belong to the newest changes, oldest first.
+	verdicts []Verdict
 }
 
 // GetVenue returns the venue that the table's seat indexes refer to.

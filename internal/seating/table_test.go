@@ -75,14 +75,14 @@ func TestRandomChangesKeepInvariants(t *testing.T) {
 				c := change{Index: index, Kind: kindBind, BandID: bandGenerator.Draw(t, "band"), Location: table.venue.GetLocation(drawSeat(t)), IsReplacing: rapid.Bool().Draw(t, "replace")}
 				request, refusal := table.checkBind(c.BandID, c.Location, c.IsReplacing)
 				table.applySingleChange(c)
-				if table.IsFulfilled(request) != (refusal == nil) || refusal != nil && !maps.Equal(getBindings(before), getBindings(table)) {
+				if table.isFulfilled(request) != (refusal == nil) || refusal != nil && !maps.Equal(getBindings(before), getBindings(table)) {
 					t.Fatalf("refusal is %v, but the seats went from %v to %v", refusal, before.bandBySeat, table.bandBySeat)
 				}
 			}),
 			"swap": newAction(func(t *rapid.T, _ *Table, index uint64) {
 				c := change{Index: index, Kind: kindSwap, BandID: bandGenerator.Draw(t, "new"), OldBandID: bandGenerator.Draw(t, "old")}
-				_, refusal := table.checkSwap(c.OldBandID, c.BandID)
-				if table.applySingleChange(c); refusal == nil && !table.isSwapped(c.OldBandID, c.BandID) {
+				seat, refusal := table.checkSwap(c.OldBandID, c.BandID)
+				if table.applySingleChange(c); refusal == nil && table.bandBySeat[seat] != c.BandID {
 					t.Fatalf("seats are %v after the swap", table.bandBySeat)
 				}
 			}),
@@ -96,14 +96,18 @@ func TestRandomChangesKeepInvariants(t *testing.T) {
 					location := table.venue.GetLocation(drawSeat(t))
 					file += fmt.Sprintf("%d,%s,%s,%s\n", bandID, location.Section, location.Row, location.Seat)
 				}
-				trial, isExclusive := table.Clone(), rapid.Bool().Draw(t, "exclusive")
-				trial.Index = index
-				requests, err := trial.tryImport(bytes.NewBufferString(file), venue.ImportOptions{}, isExclusive)
+				table.Index = index
+				isExclusive := rapid.Bool().Draw(t, "exclusive")
+				requests, err := table.parseRequests(bytes.NewBufferString(file), venue.ImportOptions{})
 				if err != nil {
 					return
 				}
-				table = trial
-				if len(slices.DeleteFunc(requests, table.IsFulfilled)) > 0 || isExclusive && len(slices.Collect(table.ListSeated())) != len(bandIDs) {
+				next, err := table.importRequests(requests, isExclusive)
+				if err != nil {
+					return
+				}
+				table = next
+				if len(slices.DeleteFunc(requests, table.isFulfilled)) > 0 || isExclusive && len(slices.Collect(table.ListSeated())) != len(bandIDs) {
 					t.Fatalf("seats are %v after importing\n%s", table.bandBySeat, file)
 				}
 			}),
@@ -152,9 +156,10 @@ func FuzzDecodeBlobs(f *testing.F) {
 				t.Errorf("requests %v do not survive a round trip", requests)
 			}
 		}
-		table := newTable(l, 1)
-		if requests, err := table.tryImport(bytes.NewReader(data), venue.ImportOptions{}, false); err == nil && len(slices.DeleteFunc(requests, table.IsFulfilled)) > 0 {
-			t.Errorf("an accepted file left the seats %v", table.bandBySeat)
+		if requests, err := l.parseRequests(bytes.NewReader(data), venue.ImportOptions{}); err == nil {
+			if table, err := newTable(l, 1).importRequests(requests, false); err == nil && len(slices.DeleteFunc(requests, table.isFulfilled)) > 0 {
+				t.Errorf("an accepted file left the seats %v", table.bandBySeat)
+			}
 		}
 	})
 }
