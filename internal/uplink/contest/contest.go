@@ -13,8 +13,9 @@ import (
 const (
 	// Lead is the time from a command to the opening or closing of a window. It covers a shard's failover.
 	Lead = 500 * time.Millisecond
-	// MinDuration and MaxDuration limit [OpenRequest.Duration].
+	// MinDuration is the shortest [OpenRequest.Duration].
 	MinDuration = time.Second
+	// MaxDuration is the longest.
 	MaxDuration = 24 * time.Hour
 	// Latest is the ID that selects the current event's last contest.
 	Latest = 0
