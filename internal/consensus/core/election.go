@@ -2,6 +2,7 @@ package core
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -125,11 +126,28 @@ func (r *replica) tickElection() {
 		}
 	case r.isVoteUnsynced(): // The election that it belongs to has not had its chance yet.
 		r.election.campaignAt = max(r.election.campaignAt, tick+leaseTicks+convertToTicks(min(r.node.health.delay, maxDelay)))
-	case tick >= r.election.campaignAt && r.recovery.phase == phaseRecovered && r.log.membership.HasVoter(r.node.config.ID):
+	case r.recovery.phase == phaseRecovered && r.log.membership.HasVoter(r.node.config.ID) && tick >= r.election.campaignAt+r.getVoteSyncTicks():
 		r.scheduleNextCampaign()
 		r.election.campaignedAt = tick
 		r.stepMessage(newLocalMessage(pb.MsgHup))
 	}
+}
+
+// getVoteSyncTicks is how much longer a candidate waits if its quorum includes a voter slower than itself.
+// It is read at every tick, because a slow disk shows only as a write goes on.
+func (r *replica) getVoteSyncTicks() int {
+	if r.role != raft.StateCandidate {
+		return 0
+	}
+	delays := []time.Duration{r.node.health.delay}
+	for _, id := range r.log.membership.Voters {
+		if delay, isKnown := r.node.getPeerDelay(id); isKnown {
+			delays = append(delays, delay)
+		}
+	}
+	slices.Sort(delays)
+	quorumDelay := delays[min(r.log.membership.getQuorumSize(), len(delays))-1]
+	return 3 * convertToTicks(min(max(0, quorumDelay-r.node.health.delay), maxDelay))
 }
 
 func (r *replica) forgetLeader(campaignDelayTicks int) {
@@ -183,15 +201,20 @@ func (r *replica) countResponsive(members []NodeID) (count int) {
 	return count
 }
 
-// getMatch returns the last entry that id has acknowledged to this leader. Its term is zero if it is compacted.
-func (r *replica) getMatch(id NodeID) (match Position) {
+func (r *replica) getProgress(id NodeID) (found tracker.Progress) {
 	r.raw.WithProgress(func(member NodeID, _ raft.ProgressType, progress tracker.Progress) {
 		if member == id {
-			match.Index = progress.Match
+			found = progress
 		}
 	})
-	match.Term, _ = r.log.Term(match.Index)
-	return match
+	return found
+}
+
+// getMatch returns the last entry that id has acknowledged to this leader. Its term is zero if it is compacted.
+func (r *replica) getMatch(id NodeID) Position {
+	index := r.getProgress(id).Match
+	term, _ := r.log.Term(index)
+	return Position{term, index}
 }
 
 func newLocalMessage(kind pb.MessageType) *pb.Message {

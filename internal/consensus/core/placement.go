@@ -3,6 +3,8 @@ package core
 import (
 	"slices"
 	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
 )
 
 const (
@@ -54,6 +56,7 @@ func (r *replica) tickPlacement() {
 		for _, id := range r.listSuccessors(n.config.ID) {
 			if n.isSlowerThan(id) && r.isReadyToLead(id) {
 				r.startHandover(id)
+				r.hastenHandover(id)
 				return
 			}
 		}
@@ -81,6 +84,15 @@ func (r *replica) startHandover(successor NodeID) {
 	p.successor, p.deadline = successor, r.node.tick+handoverTicks+2*convertToTicks(min(delay, maxDelay))
 	p.slowTickCount, p.preferredTickCount = 0, 0
 	r.getRaw().TransferLeader(successor)
+}
+
+// hastenHandover tells successor to campaign without the library's wait for its acknowledgement, which
+// would cross a poor link twice. The entries already sent arrive first; their proposers will have to retry.
+func (r *replica) hastenHandover(successor NodeID) {
+	r.processReady()
+	if health := &r.node.health; health.roundTrip == health.delay && r.getProgress(successor).Next > r.log.getLast().Index {
+		r.sendMessage(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(r.node.config.ID), To: &successor, Term: new(r.log.state.Term)})
+	}
 }
 
 // SetPreferredLeader changes the node that leads group whenever it is healthy. Zero means none.

@@ -261,10 +261,6 @@ func (r *replica) admitMessage(message *pb.Message) bool {
 			message.Commit = new(uint64(0))
 			r.sendProbe(message.GetFrom(), 0)
 		}
-	case pb.MsgAppResp:
-		// The library answers the rejection of an acknowledged entry with the same append, without end.
-		return !message.GetReject() || message.GetTerm() != r.log.state.Term || r.role != raft.StateLeader ||
-			message.GetIndex() > r.getMatch(message.GetFrom()).Index
 	}
 	return true
 }

@@ -169,3 +169,85 @@ func TestOutdatedTargetDoesNotUndoAChange(t *testing.T) {
 		}
 	})
 }
+
+func TestCommitWaitsForTheSyncOfAMajority(t *testing.T) {
+	for slowID := 1; slowID <= 2; slowID++ {
+		runScript(t, func() {
+			s := startSteadyCluster(1, 1)
+			s.nodes[3].stopProcess(true)
+			s.runFor(time.Second)
+			s.nodes[slowID].syncTime = time.Second
+			if duration := s.waitForCommit(0, 2*time.Second); duration < time.Second {
+				t.Errorf("commit took %v, although node %d needs 1 s to sync", duration, slowID)
+			}
+		})
+	}
+}
+
+// The replica's forgotten vote may still be on its way to another candidate.
+func TestReplicaCastsNoVoteInATermThatBeganBeforeItStarted(t *testing.T) {
+	runScript(t, func() {
+		s := newSimulation(1, 3, 1, core.Membership{Voters: []core.NodeID{1, 2, 3}})
+		voter := s.nodes[2]
+		backup := voter.disk.CopyAfterPowerLoss(s.random)
+		s.checkAllRead()
+		var grantedTerms []uint64
+		s.isDropped = func(from core.NodeID, envelope core.Envelope) bool {
+			if from == voter.id && envelope.Raft.GetType() == pb.MsgVoteResp && !envelope.Raft.GetReject() {
+				grantedTerms = append(grantedTerms, envelope.Raft.GetTerm())
+			}
+			return envelope.Raft != nil
+		}
+		voter.restartWithDisk(backup)
+		s.runFor(50 * time.Millisecond)
+		term := s.nodes[1].getStatus().Term
+		for _, requestTerm := range []uint64{term, term + 1} {
+			request := &pb.Message{Type: pb.MsgVote.Enum(), From: new(uint64(3)), To: &voter.id, Term: &requestTerm, LogTerm: &term, Index: new(uint64(1000))}
+			voter.process.runCall(func() { voter.process.receiveEnvelope(3, core.Envelope{Raft: request}) })
+		}
+		if s.runFor(50 * time.Millisecond); !slices.Equal(grantedTerms, []uint64{term + 1}) {
+			t.Errorf("granted votes in the terms %v, expected only %d", grantedTerms, term+1)
+		}
+	})
+}
+
+func TestAnswersToAnEarlierStartDoNotCount(t *testing.T) {
+	runScript(t, func() {
+		s := startSteadyCluster(1, 1)
+		n := s.nodes[2]
+		var oldAnswers []func()
+		s.isDropped = func(from core.NodeID, envelope core.Envelope) bool {
+			if envelope.Probe != nil && envelope.Peer == n.id {
+				oldAnswers = append(oldAnswers, func() { n.process.receiveEnvelope(from, envelope) })
+			}
+			return false
+		}
+		n.restartWithDisk(n.disk)
+		s.runFor(100 * time.Millisecond)
+		s.isDropped = func(_ core.NodeID, envelope core.Envelope) bool { return envelope.Probe != nil }
+		n.restartWithDisk(n.disk)
+		for _, deliver := range oldAnswers {
+			n.process.runCall(deliver)
+		}
+		if s.runFor(time.Second); len(oldAnswers) < 4 || len(n.getStatus().MissingVoters) != 2 {
+			t.Errorf("after %d old answers the status is %+v, expected two missing voters", len(oldAnswers), n.getStatus())
+		}
+	})
+}
+
+// The learner may already have applied its promotion, and have collected the starting replica's vote.
+func TestReplicaWaitsForALearnerWhosePromotionIsPending(t *testing.T) {
+	runScript(t, func() {
+		s := newSimulation(1, 4, 1, core.Membership{Voters: []core.NodeID{1, 2, 3}, Learners: []core.NodeID{4}})
+		s.runUntil("node 1 leads", 5*time.Second, s.hasPreferredLeaders)
+		s.checkAllRead()
+		s.isDropped = func(_ core.NodeID, envelope core.Envelope) bool { return envelope.Raft.GetType() == pb.MsgAppResp }
+		s.nodes[1].process.core.SetTargetMembership(0, core.Membership{Voters: []core.NodeID{1, 2, 3, 4}, Version: 1})
+		s.runFor(100 * time.Millisecond)
+		s.nodes[4].stopProcess(true)
+		s.nodes[2].restartWithDisk(memoryfs.New())
+		if s.runFor(time.Second); !slices.Equal(s.nodes[2].getStatus().MissingVoters, []core.NodeID{4}) {
+			t.Errorf("status is %+v, expected it to wait for node 4", s.nodes[2].getStatus())
+		}
+	})
+}

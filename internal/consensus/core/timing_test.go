@@ -166,7 +166,8 @@ func TestPacketCount(t *testing.T) {
 	})
 }
 
-// TestOverloadedMachines slows all three nodes at once, which leaves no better leader to move to.
+// TestOverloadedMachines slows every quorum, which leaves no better leader to move to. A sync takes
+// up to 875 ms. A commit can wait for two, and an election adds two for the votes and two for its first entry.
 func TestOverloadedMachines(t *testing.T) {
 	slowDisks := func(s *simulation) {
 		for _, n := range s.nodes[1:] {
@@ -183,6 +184,10 @@ func TestOverloadedMachines(t *testing.T) {
 			slowDisks(s)
 			s.schedule(s.drawDuration(2*time.Second), func() { s.nodes[1].stopProcess(false) })
 		}, 6 * time.Second},
+		{"one slow disk and a kill", func(s *simulation) {
+			s.nodes[2].syncTime = 700 * time.Millisecond
+			s.schedule(s.drawDuration(2*time.Second), func() { s.nodes[1].stopProcess(false) })
+		}, 7 * time.Second},
 		{"starved processes", func(s *simulation) {
 			for _, n := range s.nodes[1:] {
 				s.repeatAction(200*time.Millisecond, time.Minute, func() { n.pausedUntil = max(n.pausedUntil, s.now+s.drawDuration(300*time.Millisecond)) })
