@@ -54,7 +54,7 @@ func startChangingCluster(t *testing.T) *changingCluster {
 func (c *changingCluster) runCommand(expectedExitCode int, expectedText, format string, values ...any) string {
 	c.t.Helper()
 	arguments := strings.Fields("cluster " + fmt.Sprintf(format, values...) + " --dir " + c.directory)
-	if arguments[1] != "restore" {
+	if arguments[1] != "restore" && arguments[1] != "reissue" {
 		arguments = append(arguments, "--timeout", simtest.Timeout.String(), "--hub", strings.Join(c.urls, ","))
 	}
 	result := simtest.RunCommand(c.t, simtest.GetBinary(c.t), arguments...)
@@ -223,9 +223,13 @@ func TestClusterContinuesAfterLosingOneTwoAndAllMachines(t *testing.T) {
 	c.killNodes("hub/1", "aggregator/1")
 	c.recoverCluster("rebuild", "totals may decrease")
 	c.showColor([3]byte{0, 0, 255})
-	for _, name := range []config.Name{"hub/1", "hub/2", "aggregator/1", "aggregator/2"} {
+	for _, name := range []config.Name{"hub/1", "hub/2", "aggregator/2"} {
 		c.startNode(name, "")
 	}
+	reissued := t.TempDir()
+	c.runCommand(2, "not a member", "reissue aggregator/7")
+	c.runCommand(0, "Move", "reissue aggregator/1 --output %s", reissued)
+	c.startNode("aggregator/1", reissued)
 	c.runCommand(0, "", "status --wait 1m")
 	if cues, err := c.hubs.ForHub(2).ListCues(t.Context()); err != nil || len(cues) != 3 {
 		t.Errorf("hub/2 lists %d cues with error %v, expected 3", len(cues), err)

@@ -1,14 +1,10 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -23,28 +19,6 @@ func init() {
 	registerClusterCommand(newClusterAddCommand)
 	registerClusterCommand(newClusterReplaceCommand)
 	registerClusterCommand(newClusterRemoveCommand)
-}
-
-// operatorDirectory is the directory with the authority file.
-type operatorDirectory struct {
-	path      string
-	authority *config.Authority
-}
-
-// openOperatorDirectory reads the authority of the cluster in directory, or else in $SERINTH_DIR.
-func openOperatorDirectory(directory string) (operatorDirectory, error) {
-	if directory = cmp.Or(directory, os.Getenv(directoryVariable)); directory == "" {
-		return operatorDirectory{}, exitError{exitCodeBadInput, fmt.Errorf("this command needs %s; name its directory with --dir or $%s", config.AuthorityFile, directoryVariable)}
-	}
-	_, tokenFile, err := readClusterDirectory(directory)
-	opened := operatorDirectory{path: filepath.Dir(tokenFile)}
-	if err == nil {
-		opened.authority, _, err = config.LoadAuthority(opened.path)
-	}
-	if err != nil {
-		return opened, exitError{exitCodeBadInput, err}
-	}
-	return opened, nil
 }
 
 func toConfigMember(member client.Member) config.Member {
@@ -74,7 +48,7 @@ type additionFlags struct {
 func (f *additionFlags) register(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.member.Address, "address", "", "host:port of the new hub or aggregator")
 	cmd.Flags().StringVar(&f.member.APIAddress, "api-address", "", "host:port of the new hub's API")
-	cmd.Flags().StringVar(&f.output, "output", "", "directory to create for the new node (default: ROLE-N beside authority.yaml)")
+	cmd.Flags().StringVar(&f.output, "output", "", outputFlagUsage)
 }
 
 // addNode commits change with the new node name, and then writes that node's directory.
@@ -85,9 +59,9 @@ func (f *additionFlags) addNode(cmd *cobra.Command, api *client.Client, name str
 	}
 	f.member.Name, change.Add = name, &f.member
 	member := toConfigMember(f.member)
-	output := cmp.Or(f.output, filepath.Join(operator.path, member.Name.DirectoryName()))
-	if entries, err := os.ReadDir(output); len(entries) > 0 || err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, nil, exitError{exitCodeBadInput, fmt.Errorf("%s is not an empty directory; choose another with --output", output)}
+	output, err := operator.chooseOutput(f.output, member.Name)
+	if err != nil {
+		return nil, nil, err
 	}
 	result, err := api.ChangeMembership(cmd.Context(), change)
 	if err != nil {
@@ -98,7 +72,7 @@ func (f *additionFlags) addNode(cmd *cobra.Command, api *client.Client, name str
 		return nil, nil, fmt.Errorf("%s is a member now, but its directory is not written; repeat the command: %w", name, err)
 	}
 	return result, func(w io.Writer) {
-		fmt.Fprintf(w, "Move %s to the machine of %s, and run there: serinth %s --config DIR\n", output, name, member.Name.Role())
+		fmt.Fprintln(w, describeNextStep(output, member.Name))
 		if change.Remove != "" {
 			fmt.Fprintf(w, "If %s still works, stop it only after: serinth cluster status --wait 1m\n", change.Remove)
 		}
