@@ -56,7 +56,7 @@ var mutations = []mutation{
 		{"band/playout.go", "Frame: slot.frame, Revision", "Frame: slot.frame &^ 1, Revision"},
 	}},
 	{"lost cue", check.CueDurability, plainShow, []sourceEdit{
-		{"internal/downlink/show/playback.go", "s.History = append(", `if cue.ID == 2 { s.History = nil }; s.History = append(`},
+		{"internal/downlink/show/state.go", "s.History, s.HistorySize = append(", "if cue.ID == 2 { s.History = nil }; s.History, s.HistorySize = append("},
 	}},
 	{"totals step back", check.TotalsMonotonic, plainShow, []sourceEdit{
 		{"internal/api/totals.go", "Shakes: sums.Shakes,", "Shakes: sums.Shakes - sums.Shakes/2*(sums.Reports%2),"},
