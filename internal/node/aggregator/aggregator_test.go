@@ -121,7 +121,7 @@ func TestHubReadsSectionsLeadersBandsAndRefusals(t *testing.T) {
 		t.Errorf("leaderboard is %+v, %v", leaders, err)
 	}
 	expectedBand := totals.Band{BandID: 2, Section: "A", Shakes: 2, Reports: 1, BootCount: 1, Sequence: 1, Telemetry: dedup.Telemetry{IsWorn: true, BatteryPercent: 90}}
-	if bands, err := f.client.ReadBands(ctx, 0, []uint32{2, 99}); err != nil || !slices.Equal(bands, []totals.Band{expectedBand}) {
+	if bands, err := f.client.ReadBands(ctx, 0, []uint32{2, 99, 2}); err != nil || !slices.Equal(bands, []totals.Band{expectedBand}) {
 		t.Errorf("bands are %+v, %v", bands, err)
 	}
 	var exported []totals.Band

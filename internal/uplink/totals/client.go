@@ -138,10 +138,10 @@ func (c *Client) fetchLeaderboard(ctx context.Context, key leaderboardKey) ([]Ba
 	return selectLeaders(bands, key.limit), err
 }
 
-// ReadBands returns those of bandIDs that have reported, in no particular order. It needs only their shards.
+// ReadBands returns those of bandIDs that have reported, once each and in no particular order. It needs only their shards.
 func (c *Client) ReadBands(ctx context.Context, event uint32, bandIDs []uint32) ([]Band, error) {
 	requests := c.addressAllShards(shardRequest{Operation: operationBands, Event: c.resolveEvent(event)})
-	for _, bandID := range bandIDs {
+	for _, bandID := range slices.Compact(slices.Sorted(slices.Values(bandIDs))) {
 		request := &requests[dedup.GetShard(bandID, len(requests))]
 		request.BandIDs = append(request.BandIDs, bandID)
 	}

@@ -38,7 +38,7 @@ func Serve(endpoint *transport.Endpoint, replicas replica.Shards) {
 }
 
 func answerRequests(ctx context.Context, replicas replica.Shards, requests []shardRequest) []shardReply {
-	// Every call gets an answer, which frees its place on the stream. A hub that is still waiting asks again.
+	// Every call gets an answer, which lets the hub make another on the stream. A hub that is still waiting asks again.
 	ctx, cancel := context.WithTimeout(ctx, readSchedule.timeout)
 	defer cancel()
 	replies := make([]shardReply, len(requests))
