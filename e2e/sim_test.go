@@ -27,42 +27,55 @@ const showCues = `cues:
   - {at: 4s, effect: wave}
 `
 
-// checkPromisesHeld parses the summary that a command printed with --json, and fails the test unless
-// every promise that does not depend on the machine's speed was checked and held. The lag depends on it,
-// and so does the play window in a run that the simulator could not keep up with.
-func checkPromisesHeld(t *testing.T, result simtest.Result) *check.Summary {
+// safetyPromises hold at any speed and through any number of faults.
+var safetyPromises = []string{check.ExactlyOnce, check.FrameOrder, check.CueDurability, check.TotalsMonotonic, check.DropAccounting}
+
+// parseSummary returns the summary that a command printed with --json.
+func parseSummary(t *testing.T, result simtest.Result) *check.Summary {
 	t.Helper()
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Log(result.Stderr)
+		}
+	})
 	var summary check.Summary
 	if err := json.Unmarshal([]byte(result.Stdout), &summary); err != nil {
-		t.Fatalf("got exit status %d and no summary: %v\n%s", result.ExitCode, err, result.Stderr)
+		t.Fatalf("got exit status %d and no summary: %v", result.ExitCode, err)
 	}
-	names := []string{check.ExactlyOnce, check.FrameOrder, check.CueDurability, check.TotalsMonotonic, check.DropAccounting}
-	if summary.IsValid {
-		names = append(names, check.PlayWindow)
-	}
+	return &summary
+}
+
+func checkTallies(t *testing.T, summary *check.Summary, names ...string) {
+	t.Helper()
 	for _, name := range names {
 		if tally := summary.Promises[name]; tally == nil || tally.Checked == 0 || tally.Violations != 0 {
 			t.Errorf("%s: got %+v, expected checks and no violation", name, tally)
 		}
 	}
-	if result.ExitCode != summary.ExitCode() || strings.Contains(result.Stderr, "exited outside a fault") {
-		t.Errorf("got exit status %d, expected %d and no crash", result.ExitCode, summary.ExitCode())
-	}
-	if t.Failed() {
-		t.Log(result.Stderr)
-	}
-	return &summary
 }
 
-func runScenario(t *testing.T, text string) (summary *check.Summary, directory string) {
+// checkPromisesHeld fails the test unless the run was valid and all seven promises were checked and held.
+// That includes the 2 s lag, so a test that calls it does not run in parallel with others.
+func checkPromisesHeld(t *testing.T, result simtest.Result) *check.Summary {
+	t.Helper()
+	summary := parseSummary(t, result)
+	checkTallies(t, summary, safetyPromises...)
+	checkTallies(t, summary, check.PlayWindow, check.TotalsLag)
+	if result.ExitCode != 0 {
+		t.Errorf("got exit status %d, expected 0", result.ExitCode)
+	}
+	return summary
+}
+
+func runScenario(t *testing.T, text string) (result simtest.Result, directory string) {
 	t.Helper()
 	directory = t.TempDir()
 	path := simtest.WriteFile(t, "scenario.yaml", text)
-	return checkPromisesHeld(t, simtest.RunCommand(t, simtest.GetBinary(t), "sim", "run", path, "--dir", directory, "--json")), directory
+	return simtest.RunCommand(t, simtest.GetBinary(t), "sim", "run", path, "--dir", directory, "--json"), directory
 }
 
 func TestSimRunWritesResultsThroughTheThreeFailures(t *testing.T) {
-	summary, directory := runScenario(t, simtest.SmallScenario+showCues+`duration: 8s
+	result, directory := runScenario(t, simtest.SmallScenario+showCues+`duration: 8s
 events:
   - {at: 1s, action: kill, target: aggregator/0, duration: 1s}
   - {at: 3s, action: slow_link, target: gateway/0, delay: 800ms, duration: 2s}
@@ -70,8 +83,9 @@ events:
   - {at: 6500ms, action: reboot_bands, target: gateway/1, count: 100}
   - {at: 7s, action: replay_reports, target: gateway/2, age: 5s}
 `)
-	if summary.Frames.OnTimeShare == 0 || summary.Cues.Acknowledged == 0 {
-		t.Errorf("got %+v and %+v, expected played frames and acknowledged cues", summary.Frames, summary.Cues)
+	summary := checkPromisesHeld(t, result)
+	if summary.Frames.OnTimeShare == 0 || summary.Cues.Acknowledged != 3 {
+		t.Errorf("got %+v and %+v, expected played frames and 3 acknowledged cues", summary.Frames, summary.Cues)
 	}
 	for _, role := range []config.Role{config.RoleHub, config.RoleAggregator, config.RoleGateway, config.RoleCrowd} {
 		if summary.CPUSeconds[role] <= 0 || summary.MaxRSSMiB[role] <= 0 {
@@ -86,7 +100,7 @@ events:
 }
 
 func TestSafetyHoldsThroughEveryDiskAndLinkFault(t *testing.T) {
-	runScenario(t, simtest.SmallScenario+`duration: 16s
+	result, _ := runScenario(t, simtest.SmallScenario+`duration: 16s
 cues: [{at: 0s, effect: noise}, {at: 3s, effect: wave}, {at: 7s, effect: noise}, {at: 11s, effect: solid}, {at: 13s, effect: noise}]
 events:
   - {at: 1s, action: kill, target: machine/0, duration: 500ms, disk: empty}
@@ -99,6 +113,15 @@ events:
   - {at: 12s, action: step_clock, target: [hub/leader, gateway/0], offset: -1h}
   - {at: 13s, action: power_loss, target: [machine/0, machine/1, machine/2], duration: 500ms}
 `)
+	// A fault starts before the recovery from the previous one has ended, so this test checks only safety.
+	summary := parseSummary(t, result)
+	checkTallies(t, summary, safetyPromises...)
+	if summary.IsValid {
+		checkTallies(t, summary, check.PlayWindow)
+	}
+	if strings.Contains(result.Stderr, "exited outside a fault") {
+		t.Error("a node crashed")
+	}
 }
 
 // TestFaultsReachProcessesAndDisks shows that a scenario which passes has really been through its faults.

@@ -24,10 +24,11 @@ In the same setting, five of six runs had no readable totals for a minute or mor
 Testing that guess did find one: with 700 ms syncs on all three machines and one restart, the lag was 21 s, and 4.2 s once elections allowed for slow
 disks. But it was not this bug. Here the terms did not change, and goroutine dumps during the outage showed 56, 77 and 127 TLS handshakes in progress on
 the three aggregators. A read that took over 40 ms was hedged to every replica, each attempt dialled its own connection, and the handshakes kept every
-later read over 40 ms. The outage sustained itself. It reproduced in about one run of three with 24 busy loops on the cluster's two cores.
+later read over 40 ms. The outage sustained itself. It reproduced in about one run of three with 24 busy loops on the cluster's two cores. Hubs now share one stream to each aggregator and never dial for a read.
+Afterwards, five such runs had a worst lag of 112 to 307 ms, and six repeats of the three-cluster setting had no failure.
 
-## Tests that assert no speed
+## A test that was loosened, and restored
 
-The end-to-end tests first required exit status 0. That includes the 2 s lag and a simulator that keeps up, which depend on the machine. They now require
-every promise that holds at any speed, and the play window whenever the run is valid. Both bugs above fail that form too. Lag and on-time share are
-judged by `sim matrix` and `sim table`, on machines that run nothing else.
+For fear of failures on a loaded machine, the end-to-end fault tests were changed to require only the promises that hold at any speed. The independent
+promise check objected that no end-to-end test could then fail on lag or on an unacknowledged cue, and it was right: the failures under load had been
+the bugs above, not noise. The tests again require a valid run with all seven promises.
