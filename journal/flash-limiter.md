@@ -34,8 +34,21 @@ fall, which makes blackout immediate and unable to flash.
   Up to one font pixel a frame, the limiter now sees text at rest; faster text is limited like anything else.
 - **A second wrong guess:** 128 probes a zone are too few when neighbouring seats are unrelated. A sequence of random black and white seats, and a fast `sparkle`,
   were held, because the sampling error of a change is 6% against a threshold of 8%. Media, `sparkle` and live input now get 2,048 probes a zone, at 0.66 ms a frame.
-- Live input is limited before its relay by the same function. The timeline's limiter sees it as grey, since hubs may hold different live frames. Live input at the limit
-  combined with rapid cues can therefore exceed three flashes; that is the known gap.
+
+## Live input
+
+**A third wrong guess:** live input was limited before its relay, and the timeline's limiter took it for grey, so as to depend on the timeline alone. Two limiters
+do not add up to one. The independent promise check found that steady black input alternating with a grey cue strobed without limit, and that harmless changes were held.
+
+| Option | Result |
+|---|---|
+| Measure the timeline with the input black, white and red, and let the input hub measure the real combination | Built, and needs no state. But the input may have used its five transitions when the cues begin theirs: 55 of 1,500 random pairs of pulses passed three flashes, the worst with 5 (before: 288, and 15) |
+| Also allow the timeline one transition a second while the input is visible | A bound, on paper. Any animated layer over the input freezes, and so does the first second of an effect that follows it |
+| Keep 240 live frames on every hub | Exact, at 45 MB for the arena and 720 MB for a million seats |
+| **Measure each live frame as it is rendered, and keep only the sample** | None of 3,000 random mixtures passed three flashes. The sample cache already covers the history, and a hold retains its one live frame |
+
+The cost is that the limiter now has state that a restart loses: the samples of earlier live frames. The limiter before the relay therefore stays, so that a strobing
+source never depends on them. A second property test mixes flashing input with cues; it fails on the earlier code.
 
 ## Evidence
 

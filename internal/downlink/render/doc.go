@@ -1,6 +1,6 @@
 // Package render computes the colour of every seat from a timeline and a frame number.
 //
-// The result is a pure function of the venue, the timeline and the frame number, so any hub renders
+// The result is a pure function of the venue, the timeline, the frame number and any live frames, so any hub renders
 // the same bytes. Per-seat arithmetic is integer only. Floating-point parameters are converted once,
 // by single IEEE 754 operations that give the same result on every processor.
 //

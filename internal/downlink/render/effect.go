@@ -13,9 +13,9 @@ type moment struct {
 	elapsed   uint32 // Frames since the cue's start.
 	seed      uint32
 	standings *show.Standings // Never nil.
-	// outputFrame differs from frame while the flash limiter holds an earlier picture.
-	outputFrame uint32
-	// isProbe asks for the flash limiter's view, in which noise and live input are their mean colour and slow text is at rest.
+	// isHeld says that the flash limiter shows frame instead of a later one.
+	isHeld bool
+	// isProbe asks for the flash limiter's view, in which noise is its mean colour and slow text is at rest.
 	isProbe bool
 }
 

@@ -1,6 +1,10 @@
 package render
 
-import "github.com/serinth-live/serinth/internal/downlink/show"
+import (
+	"errors"
+
+	"github.com/serinth-live/serinth/internal/downlink/show"
+)
 
 // sampleCacheSize exceeds historyFrameCount plus the frames that a hub renders ahead.
 const sampleCacheSize = 512
@@ -27,17 +31,19 @@ func (r *Renderer) FindShownFrame(timeline *show.Timeline, frame uint32) uint32 
 	defer r.samplesMutex.Unlock()
 	return findShownFrame(frame, len(r.zones), func(count int) []sample {
 		samples := r.sampleBuffer[:count]
+		var previous sample
 		for i := range samples {
-			samples[i] = sample{}
 			if age := uint32(count - 1 - i); age <= frame {
-				samples[i] = r.getSample(timeline.GetEntry(frame-age), frame-age)
+				previous = r.getSample(timeline.GetEntry(frame-age), frame-age, previous)
 			}
+			samples[i] = previous
 		}
 		return samples
 	})
 }
 
-func (r *Renderer) getSample(entry *show.Entry, frame uint32) sample {
+// getSample measures the unlimited picture of frame. A live frame that this hub never had repeats previous.
+func (r *Renderer) getSample(entry *show.Entry, frame uint32, previous sample) sample {
 	level := entry.GetOutputLevel(frame)
 	if level == 0 {
 		return sample{}
@@ -45,11 +51,13 @@ func (r *Renderer) getSample(entry *show.Entry, frame uint32) sample {
 	key, cached := sampleKey{frame, level, &entry.Cues[0], entry.Standings}, &r.samples[frame%sampleCacheSize]
 	if cached.key != key {
 		scene, err := r.buildScene(entry, level, moment{frame: frame, isProbe: true})
-		if err != nil {
+		if errors.Is(err, ErrLiveFrameMissing) {
+			return previous
+		} else if err != nil {
 			return sample{} // Missing media stops its own frames, and must not stop those of the next cue.
 		}
 		zones := r.zones
-		if entry.HasEffect(frame, show.EffectMedia) || entry.HasEffect(frame, show.EffectSparkle) {
+		if entry.HasEffect(frame, show.EffectMedia) || entry.HasEffect(frame, show.EffectSparkle) || entry.HasEffect(frame, show.EffectLive) {
 			zones = r.denseZones
 		}
 		*cached = cachedSample{key, zones.measure(scene.Render)}
@@ -57,7 +65,8 @@ func (r *Renderer) getSample(entry *show.Entry, frame uint32) sample {
 	return cached.sample
 }
 
-// StreamLimiter applies the flash limiter's rule to live input. It is not safe for concurrent use.
+// StreamLimiter applies the flash limiter's rule to live input before it is relayed, so that a strobing
+// source is limited even on a hub that has just started and lacks its history. It is not safe for concurrent use.
 type StreamLimiter struct {
 	zones     zones
 	samples   [historyFrameCount]sample // The newest last.

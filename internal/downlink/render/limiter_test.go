@@ -89,6 +89,61 @@ func TestAnyOperatorInputGivesAtMostThreeFlashesAndImmediateBlackouts(t *testing
 	})
 }
 
+// liveBuffer is a LiveSource that, like a hub's, keeps only its newest frames.
+type liveBuffer struct {
+	testSources
+	newestFrame uint32
+	getColor    func(frame uint32) []byte
+}
+
+func (b *liveBuffer) GetLiveFrame(frame uint32) (LiveFrame, bool) {
+	return LiveFrame{RGB: b.getColor(frame), Level: show.FullLevel}, b.newestFrame-frame < 16
+}
+
+// renderWithLiveInput renders frames in order, each as its live input arrives.
+func renderWithLiveInput(t interface{ Fatal(...any) }, timeline *show.Timeline, endFrame uint32, getColor func(frame uint32) []byte) (colors [][]byte) {
+	live := &liveBuffer{getColor: getColor}
+	r := NewWithSources(newRowVenue("A"), Sources{Live: live})
+	for ; live.newestFrame < endFrame; live.newestFrame++ {
+		colors = append(colors, renderFirstSeat(t, r, timeline, live.newestFrame, live.newestFrame+1)...)
+	}
+	return colors
+}
+
+func TestLiveInputAndCuesTogetherGiveAtMostThreeFlashes(t *testing.T) {
+	cue := rapid.SampledFrom([]string{
+		`{"effect": "live"}`, `{"effect": "live"}`, `{"effect": "live", "fade": 0.1}`, `{"effect": "blackout"}`,
+		`{"effect": "solid", "params": {"color": "#939393"}}`, `{"effect": "solid", "params": {"color": "#fff"}}`,
+		`{"effect": "live", "layers": [{"effect": "wave", "blend": "add", "params": {"repeat": 0, "speed": 2}}]}`,
+	})
+	color := rapid.SampledFrom([][]byte{{0, 0, 0}, {255, 255, 255}, {255, 0, 0}})
+	rapid.Check(t, func(t *rapid.T) {
+		timeline, frame := &show.Timeline{}, uint32(0)
+		for range rapid.IntRange(5, 30).Draw(t, "cue count") {
+			frame += rapid.SampledFrom([]uint32{1, 2, 3, 5, 8, 14, 31}).Draw(t, "gap")
+			timeline = addCue(t, timeline, frame, cue.Draw(t, "cue"))
+		}
+		phases := [2][]byte{color.Draw(t, "first live color"), color.Draw(t, "second live color")}
+		halfPeriod := rapid.Uint32Range(1, 12).Draw(t, "half period")
+		colors := renderWithLiveInput(t, timeline, frame+150, func(frame uint32) []byte { return phases[frame/halfPeriod%2] })
+		if flashCount := countFlashes(colors); flashCount > 3 {
+			t.Fatalf("%d flashes in one second: %x", flashCount, colors)
+		}
+	})
+}
+
+func TestCuesThatMatchTheLiveInputAreNotHeld(t *testing.T) {
+	timeline := &show.Timeline{}
+	for frame := uint32(0); frame < 60; frame += 4 {
+		timeline = addCue(t, addCue(t, timeline, frame, `{"effect": "live"}`), frame+2, `{"effect": "solid", "params": {"color": "#000008"}}`)
+	}
+	for frame, color := range renderWithLiveInput(t, timeline, 60, func(uint32) []byte { return []byte{0, 0, 0} }) {
+		if expected := byte(frame / 2 % 2 * 8); color[2] != expected {
+			t.Fatalf("frame %d has blue %d, expected %d", frame, color[2], expected)
+		}
+	}
+}
+
 func TestStrobeFlashesOnlyWithTheLimiterOff(t *testing.T) {
 	r, timeline := New(newRowVenue("A")), addCue(t, &show.Timeline{}, 0, `{"effect": "wave", "params": {"repeat": 0, "speed": 10}}`)
 	colors := renderFirstSeat(t, r, timeline, 0, 300)

@@ -17,7 +17,8 @@ const maxCachedLookCount = 4 * show.MaxActiveCueCount
 
 var noStandings show.Standings
 
-// Renderer renders the frames of one venue. Its caches never change a result.
+// Renderer renders the frames of one venue. Its caches never change a result, except that they
+// retain what the flash limiter needs of live frames that their source has discarded.
 type Renderer struct {
 	geometry   *geometry
 	zones      zones
@@ -30,6 +31,10 @@ type Renderer struct {
 	decodedMutex sync.Mutex
 	decoded      [decodedFrameCount]decodedFrame
 	nextDecoded  int
+
+	heldLiveMutex sync.Mutex
+	heldLive      [heldLiveFrameCount]numberedLiveFrame
+	nextHeldLive  int
 
 	samplesMutex sync.Mutex
 	samples      [sampleCacheSize]cachedSample
@@ -82,11 +87,12 @@ func (r *Renderer) Prepare(timeline *show.Timeline, frame uint32) (*Scene, error
 	for age := range frame - heldFrame + 1 {
 		level = min(level, timeline.GetEntry(frame-age).GetOutputLevel(frame-age))
 	}
-	scene, err := r.buildScene(timeline.GetEntry(heldFrame), level, moment{frame: heldFrame, outputFrame: frame})
+	isHeld := heldFrame != frame
+	scene, err := r.buildScene(timeline.GetEntry(heldFrame), level, moment{frame: heldFrame, isHeld: isHeld})
 	if err != nil {
 		return nil, err
 	}
-	scene.isLimited = heldFrame != frame
+	scene.isLimited = isHeld
 	return scene, nil
 }
 

@@ -27,30 +27,56 @@ type MediaSource interface {
 	GetClip(control.Hash) *media.Clip
 }
 
-// LiveSource returns the live input of a frame, if it has arrived.
+// LiveSource returns the live input of a frame, from its arrival until the frame has played.
 type LiveSource interface {
 	GetLiveFrame(frame uint32) (LiveFrame, bool)
 	// Changed returns a channel that is closed when another frame arrives.
 	Changed() <-chan struct{}
 }
 
-// LiveFrame is one frame of live input, after its flash limiter.
+// LiveFrame is one frame of live input.
 type LiveFrame struct {
 	RGB   []byte // Pixel i is seat i, and seats past the end are black. It must not change afterwards.
 	Level show.Level
 }
 
 func (r *Renderer) getLiveShader(at moment) (shader, error) {
-	if at.isProbe {
-		return fillMean, nil
-	} else if r.sources.Live == nil {
+	if r.sources.Live == nil {
 		return fillBlack, nil
 	}
-	live, hasArrived := r.sources.Live.GetLiveFrame(at.outputFrame)
+	getFrame := r.sources.Live.GetLiveFrame
+	if at.isHeld {
+		getFrame = r.getHeldLiveFrame
+	}
+	live, hasArrived := getFrame(at.frame)
 	if !hasArrived {
 		return nil, ErrLiveFrameMissing
 	}
 	return newSeatPixelShader(live.RGB, live.Level), nil
+}
+
+// heldLiveFrameCount covers the holds between the frame that is playing and the newest that is rendered.
+const heldLiveFrameCount = 4
+
+type numberedLiveFrame struct {
+	*LiveFrame
+	frame uint32
+}
+
+// getHeldLiveFrame retains the live frame that it returns, because a hold outlasts the source's buffer.
+func (r *Renderer) getHeldLiveFrame(frame uint32) (LiveFrame, bool) {
+	r.heldLiveMutex.Lock()
+	defer r.heldLiveMutex.Unlock()
+	for _, held := range r.heldLive {
+		if held.LiveFrame != nil && held.frame == frame {
+			return *held.LiveFrame, true
+		}
+	}
+	live, hasArrived := r.sources.Live.GetLiveFrame(frame)
+	if hasArrived {
+		r.heldLive[r.nextHeldLive], r.nextHeldLive = numberedLiveFrame{&live, frame}, (r.nextHeldLive+1)%heldLiveFrameCount
+	}
+	return live, hasArrived
 }
 
 func newSeatPixelShader(pixels []byte, level show.Level) shader {
