@@ -5,6 +5,7 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"unicode/utf8"
 
 	"github.com/serinth-live/serinth/internal/control"
 	"github.com/serinth-live/serinth/internal/downlink/media"
@@ -16,7 +17,10 @@ const (
 	MaxLibrarySize = 1 << 30
 )
 
-var mediaNamePattern = regexp.MustCompile(`^[\pL\pN][\pL\pN ._()-]{0,99}$`)
+const maxMediaNameLength = 100
+
+// mediaNamePattern has no bound: {0,99} would compile to 100 copies of the Unicode tables, 3.9 MB in every process.
+var mediaNamePattern = regexp.MustCompile(`^[\pL\pN][\pL\pN ._()-]*$`)
 
 // MediaItem describes one clip of the library.
 type MediaItem struct {
@@ -37,7 +41,7 @@ func NewMediaItem(name string, hash control.Hash, clip *media.Clip) MediaItem {
 
 // ValidateMediaName checks that name can be part of a URL path, a file name and a terminal's output.
 func ValidateMediaName(name string) error {
-	if !mediaNamePattern.MatchString(name) {
+	if utf8.RuneCountInString(name) > maxMediaNameLength || !mediaNamePattern.MatchString(name) {
 		return fmt.Errorf("media name is %.120q, expected a letter or digit and then at most 99 letters, digits, spaces or ._()-", name)
 	}
 	return nil
