@@ -23,7 +23,7 @@ type ModeSetting struct {
 // EvacuationRequest starts or releases the evacuation look.
 type EvacuationRequest struct {
 	IsOn bool   `json:"on"`
-	ID   string `json:"id,omitempty" maxLength:"64" doc:"For a release: fail with 409 if another evacuation is in effect"`
+	ID   string `json:"id,omitempty" maxLength:"64" doc:"Required for a release, which gives 409 if another evacuation is in effect"`
 }
 
 // Evacuation is the state of the evacuation look, as one hub has it.

@@ -41,6 +41,9 @@ func (s *Server) addEvacuationOperations() {
 // whose hub is cut off from the gateways moves on to another hub.
 func (s *Server) putEvacuation(ctx context.Context, input *evacuationInput) (*Response[client.Evacuation], error) {
 	latch, request, id := s.machine.Evacuation, input.Body, control.NewEvacuationID(input.IdempotencyKey)
+	if !request.IsOn && request.ID == "" { // A repeated or delayed request would end whichever evacuation came next.
+		return nil, huma.Error422UnprocessableEntity("a release needs the id from GET /v1/evacuation")
+	}
 	s.env.Logger.Warn("operator changes the evacuation look", "on", request.IsOn)
 	if request.IsOn {
 		latch.Start(id, s.env.Clock.Wall())

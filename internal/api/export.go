@@ -2,6 +2,8 @@ package api
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"strconv"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -24,6 +26,9 @@ func (o totalsOperations) addExportOperation() {
 		if err != nil {
 			return nil, err
 		}
+		if err := o.checkSections(event, input.Sections); err != nil {
+			return nil, err
+		}
 		return o.newCSVResponse(bandColumns, func(writeRow func(...string) error) error {
 			return o.reader.ExportBands(ctx, event, input.Sections, func(bands []totals.Band) error {
 				for _, band := range bands {
@@ -38,4 +43,18 @@ func (o totalsOperations) addExportOperation() {
 			})
 		}), nil
 	})
+}
+
+// checkSections refuses a section in which no band can be. An earlier event may have had any.
+func (s *Server) checkSections(event uint32, sections []string) error {
+	loaded := s.machine.LoadedVenue.Get()
+	if loaded == nil || event != s.machine.Event.Get().Number {
+		return nil
+	}
+	for _, section := range sections {
+		if section != totals.UnboundSection && !slices.Contains(loaded.Venue.Sections, section) {
+			return huma.Error422UnprocessableEntity(fmt.Sprintf("section %q is not in the venue", section))
+		}
+	}
+	return nil
 }

@@ -121,6 +121,7 @@ func TestBadRequestsChangeNothing(t *testing.T) {
 		{"PUT /v1/venue", `{"seats_csv": "section,row,seat,x,y\nA,1,1,0,0\nA,1,2,zero,0\n", "gateways_csv": "gateway_id,x,y\ng,0,0\n"}`, 422, "seats_csv: line 3"},
 		{"PUT /v1/mode", `{"mode": "party"}`, 422, "body.mode"},
 		{"PUT /v1/evacuation", `{}`, 422, "on"},
+		{"PUT /v1/evacuation", `{"on": false}`, 422, "needs the id"},
 		{"PUT /v1/report-interval", `{"interval_ms": 1}`, 422, "interval_ms"},
 	} {
 		s.expectProblem(t, test.route, s.env.Config.Secrets.OperatorToken, test.body, test.expectedStatus, test.expectedText)

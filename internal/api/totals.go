@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -143,7 +144,7 @@ func (o totalsOperations) queryBands(ctx context.Context, input *bandQueryInput)
 	if err != nil {
 		return nil, err
 	}
-	bands, err := o.reader.ReadBands(ctx, event, input.Body.BandIDs)
+	bands, err := o.reader.ReadBands(ctx, event, slices.Compact(slices.Sorted(slices.Values(input.Body.BandIDs))))
 	list := client.BandList{Bands: make([]client.Band, len(bands))}
 	for index, band := range bands {
 		list.Bands[index] = describeBand(band, bindings)

@@ -119,6 +119,7 @@ func TestBandsHaveTheirSeats(t *testing.T) {
 		t.Errorf("got leaderboard %+v and error %v", leaderboard, err)
 	}
 	token := s.env.Config.Secrets.ReaderToken
+	s.expectProblem(t, "GET /v1/bands.csv?section=Suoth", token, "", 422, "Suoth")
 	s.expectProblem(t, "GET /v1/bands/14", token, "", 404, "band 14")
 	s.expectProblem(t, "GET /v1/bands/4294967307", token, "", 422, "path.id")
 	s.expectProblem(t, "GET /v1/totals?event=2", token, "", 404, "event 2")

@@ -84,11 +84,11 @@ func (l *EvacuationLatch) Start(id string, now time.Time) Evacuation {
 	})
 }
 
-// Release turns off the evacuation with id, or the current one if id is empty. The version rises by
+// Release turns off the evacuation with id. The version rises by
 // only one, so a release that was delayed or made on an isolated hub never ends a later evacuation.
 func (l *EvacuationLatch) Release(id string) (Evacuation, error) {
 	state := l.update(func(current Evacuation) Evacuation {
-		if current.IsOn && (id == "" || id == current.ID) {
+		if current.IsOn && id == current.ID {
 			current.Version, current.IsOn = current.Version+1, false
 		}
 		return current

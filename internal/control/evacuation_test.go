@@ -27,7 +27,12 @@ func TestEvacuationConvergesWithBands(t *testing.T) {
 					t.Fatal("Start left the evacuation off")
 				}
 			},
-			"release":   func(t *rapid.T) { _, _ = hubGenerator.Draw(t, "hub").Release("") },
+			"release": func(t *rapid.T) {
+				hub := hubGenerator.Draw(t, "hub")
+				if _, err := hub.Release(hub.Get().ID); err != nil {
+					t.Fatal(err)
+				}
+			},
 			"exchange":  func(t *rapid.T) { hubGenerator.Draw(t, "to").merge(hubGenerator.Draw(t, "from").Get()) },
 			"broadcast": func(t *rapid.T) { broadcast(hubGenerator.Draw(t, "hub").Get()) },
 		})
@@ -62,7 +67,7 @@ func TestEvacuationPrevailsAfterLossOfDisk(t *testing.T) {
 	now := evacuationOrigin.Add(time.Hour)
 	gateway := newEvacuationLatch()
 	gateway.Start("rehearsal", now)
-	if _, err := gateway.Release(""); err != nil {
+	if _, err := gateway.Release("rehearsal"); err != nil {
 		t.Fatal(err)
 	}
 	if gateway.merge(newEvacuationLatch().Start("real", now.Add(time.Second))); !gateway.Get().IsOn {

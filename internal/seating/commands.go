@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/serinth-live/serinth/internal/control"
 	"github.com/serinth-live/serinth/internal/venue"
@@ -79,8 +80,15 @@ func (l *layout) parseRequests(file io.Reader, options venue.ImportOptions) ([]R
 	err := venue.ParseBindings("bindings", file, options, func(bandID uint32, location venue.Location) error {
 		seat, err := l.resolveLocation(location)
 		if err != nil {
-			return err
-		} else if bandBySeat[seat] != 0 && !l.isZone(seat) {
+			// An export puts an apostrophe before a label that a spreadsheet would run as a formula.
+			unescape := func(label string) string { return strings.TrimPrefix(label, "'") }
+			seats := l.findSeats(venue.Location{Section: unescape(location.Section), Row: unescape(location.Row), Seat: unescape(location.Seat)})
+			if len(seats) == 0 {
+				return err
+			}
+			seat = seats[0]
+		}
+		if bandBySeat[seat] != 0 && !l.isZone(seat) {
 			return fmt.Errorf("%v is also given to band %d", location, bandBySeat[seat])
 		}
 		bandBySeat[seat], requests = bandID, append(requests, Request{bandID, seat})

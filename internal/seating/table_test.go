@@ -163,3 +163,11 @@ func FuzzDecodeBlobs(f *testing.F) {
 		}
 	})
 }
+
+func TestImportReadsEscapedLabels(t *testing.T) {
+	v := &venue.Venue{Sections: []string{"A"}, Seats: []venue.Seat{{Row: "-A", Seat: "1"}, {Row: "'B", Seat: "1"}, {Row: "B", Seat: "1"}}}
+	requests, err := newLayout(control.Hash{}, v, venue.NewTiling(v)).parseRequests(bytes.NewBufferString("band_id,section,row,seat\n7,A,'-A,1\n8,A,'B,1\n"), venue.ImportOptions{})
+	if err != nil || !slices.Equal(requests, []Request{{7, 0}, {8, 1}}) {
+		t.Errorf("got requests %v and error %v", requests, err)
+	}
+}
