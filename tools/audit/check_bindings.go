@@ -1,14 +1,10 @@
 package main
 
 import (
+	"fmt"
 	"maps"
-	"math"
-	"time"
-
-	"github.com/anishathalye/porcupine"
+	"slices"
 )
-
-const linearizabilityTimeout = 20 * time.Second
 
 type bindRequest struct {
 	seat
@@ -62,7 +58,35 @@ func applyBindingOperation(state seating, o operation) (bool, seating) {
 	return !o.isRefusal(), next
 }
 
-// checkBindings: binds, swaps, unbinds and reads are linearizable, with one band to a seat.
+// candidate is one way to have linearized the history so far.
+type candidate struct {
+	state   seating
+	applied map[int]bool // The indexes of the operations in flight that it has already linearized.
+}
+
+// expandCandidate adds to candidates everything that c can become by linearizing operations in flight.
+// Reads and refusals change nothing, so each is linearized as soon as it fits, which keeps the search small.
+func expandCandidate(c candidate, inFlight map[int]operation, candidates map[string]candidate) {
+	for index, o := range inFlight {
+		if isPossible, _ := applyBindingOperation(c.state, o); isPossible && (o.Kind == "binding" || o.isRefusal()) {
+			c.applied[index] = true
+		}
+	}
+	key := fmt.Sprint(c)
+	if _, exists := candidates[key]; exists {
+		return
+	}
+	candidates[key] = c
+	for index, o := range inFlight {
+		if isPossible, next := applyBindingOperation(c.state, o); isPossible && !c.applied[index] {
+			applied := maps.Clone(c.applied)
+			applied[index] = true
+			expandCandidate(candidate{next, applied}, inFlight, candidates)
+		}
+	}
+}
+
+// checkBindings: binds, swaps, unbinds and reads are linearizable, with one band to a seat. It stops at the first violation.
 func checkBindings(h history, r *result) {
 	initial := seating{}
 	for _, read := range h.getSuccesses("initial_binding") {
@@ -70,29 +94,28 @@ func checkBindings(h history, r *result) {
 			initial[getPathNumber(read.Path)] = current
 		}
 	}
-	var operations []porcupine.Operation
-	for _, o := range append(h.getCommands("bind", "unbind", "swap"), h.getKinds("binding").filter(operation.isDecided)...) {
-		end := int64(o.End)
-		if !o.isDecided() {
-			end = math.MaxInt64
-		}
-		operations = append(operations, porcupine.Operation{Input: o, Call: int64(o.Start), Return: end})
-	}
-	outcome, info := porcupine.CheckOperationsVerbose(porcupine.Model{
-		Init: func() any { return initial },
-		Step: func(state, input, _ any) (bool, any) {
-			return applyBindingOperation(state.(seating), input.(operation))
-		},
-		Equal: func(a, b any) bool { return maps.Equal(a.(seating), b.(seating)) },
-	}, operations, linearizabilityTimeout)
-	var longest []porcupine.Operation
-	for _, partition := range info.PartialLinearizationsOperations() {
-		for _, prefix := range partition {
-			if len(prefix) > len(longest) {
-				longest = prefix
+	operations := newHistory(append(h.getCommands("bind", "unbind", "swap"), h.getKinds("binding").filter(operation.isDecided)...))
+	candidates, inFlight := []candidate{{initial, map[int]bool{}}}, map[int]operation{}
+	for index, ended := range operations {
+		for laterIndex := index; laterIndex < len(operations); laterIndex++ {
+			if operations[laterIndex].Start <= ended.End {
+				inFlight[laterIndex] = operations[laterIndex]
 			}
 		}
+		if !ended.isDecided() {
+			continue // It may take effect at any later time.
+		}
+		expanded, previous := map[string]candidate{}, candidates[0].state
+		for _, c := range candidates {
+			expandCandidate(c, inFlight, expanded)
+		}
+		candidates = slices.DeleteFunc(slices.Collect(maps.Values(expanded)), func(c candidate) bool { return !c.applied[index] })
+		if r.assert(len(candidates) > 0, "%v is impossible after the seating %v", ended, previous); len(candidates) == 0 {
+			return
+		}
+		delete(inFlight, index)
+		for _, c := range candidates {
+			delete(c.applied, index)
+		}
 	}
-	r.checkedCount += len(longest)
-	r.assert(outcome == porcupine.Ok, "linearizability is %s; the longest valid order ends with %v", outcome, longest[max(len(longest)-1, 0):])
 }
