@@ -29,7 +29,7 @@ type Description struct {
 func (g *Group) Describe() (description Description) {
 	g.host.updateNode(func() {
 		if probe := g.host.node.DescribeReplica(g.id); probe != nil {
-			description = Description{g.GetStatus(), g.id, probe.Last, probe.Applied, probe.IsIncomplete, probe.IsRecovered}
+			description = Description{g.GetStatus(), g.id, probe.Last, probe.Applied.Index, probe.IsIncomplete, probe.IsRecovered}
 			description.Term, description.Voters = probe.Term, g.host.getNames(probe.Voters)
 		}
 	})

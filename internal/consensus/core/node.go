@@ -101,9 +101,9 @@ func (n *Node) Receive(now time.Duration, envelope Envelope) {
 	switch {
 	case envelope.Ping != nil:
 		n.receivePing(now, envelope.Peer, envelope.Ping)
-	case envelope.Probe != nil && !envelope.Probe.IsAnswer:
-		n.answerProbe(envelope)
 	case r == nil:
+	case envelope.Probe != nil && !envelope.Probe.IsAnswer:
+		r.answerProbe(envelope.Peer, envelope.Probe)
 	case envelope.Probe != nil:
 		r.receiveAnswer(envelope.Peer, envelope.Probe)
 	default:

@@ -61,7 +61,7 @@ func (r *replica) finishRebuild(size int) {
 	header := *r.snapshots.rebuilt
 	r.resetLog(header, size)
 	r.log.state = State{Term: header.Position.Term, Commit: header.Position.Index}
-	r.snapshots.rebuilt, r.recovery = nil, recovery{}
+	r.snapshots.rebuilt, r.recovery = nil, recovery{isOverridden: true}
 	r.createRawNode()
 	r.startProbing()
 }

@@ -24,24 +24,10 @@ const (
 	probeRoundCount = 2
 	probeRetryTicks = 3
 	reprobeTicks    = 2 * electionTicks
+	// unconfirmedTicks is how long a replica listens for other members if no other voter has data. Its
+	// membership of one or two voters may be an old one, and the later voters then reveal themselves.
+	unconfirmedTicks = 50
 )
-
-// Probe is a request for a replica's state, or the answer. Requests set only Nonce and Last.
-type Probe struct {
-	IsAnswer bool
-	// Nonce is zero in a request that only reports Last to the leader.
-	Nonce uint64
-	Last  Position
-	Term  uint64
-	// Voters is the membership at index Applied.
-	Applied uint64
-	Voters  []NodeID
-	// ChangeIndex is the index of the last membership change after Applied, and PendingVoters are those that such changes add.
-	ChangeIndex   uint64
-	PendingVoters []NodeID
-
-	IsIncomplete, IsRecovered bool
-}
 
 type recoveryPhase int
 
@@ -54,134 +40,24 @@ const (
 )
 
 type recovery struct {
-	phase    recoveryPhase
-	contacts []NodeID
+	phase     recoveryPhase
+	startedAt int
+	contacts  []NodeID
 	// nonce identifies the round in progress, and is zero between probes.
 	nonce      uint64
 	roundCount int
 	answers    map[NodeID]*Probe
 	nextTick   int
-	// voters is the newest membership seen, which was applied at index applied.
+	// voters is the newest membership seen, as of the entry at applied.
 	voters  []NodeID
-	applied uint64
-	// highestTerm and highestLast cover the rounds in progress; target is the last finished probe's highestLast.
-	highestTerm         uint64
-	highestLast, target Position
-	missingVoters       []NodeID
-	isOverridden        bool
-}
-
-func (r *replica) describeState() *Probe {
-	probe := &Probe{
-		IsAnswer: true, Last: r.log.getLast(), Term: r.log.state.Term, Applied: r.applied.Index, Voters: r.log.membership.Voters,
-		IsIncomplete: r.log.state.IsIncomplete, IsRecovered: r.recovery.phase == phaseRecovered,
-	}
-	probe.ChangeIndex, probe.PendingVoters = r.findPendingChanges()
-	return probe
-}
-
-// answerProbe answers from memory, which covers everything that this node has sent, synced or not.
-func (n *Node) answerProbe(request Envelope) {
-	answer := &Probe{IsAnswer: true, IsIncomplete: true}
-	if r := n.getReplica(request.Group); r != nil {
-		r.processReady()
-		answer = r.describeState()
-		if r.role == raft.StateLeader && request.Probe.Last.IsBefore(r.getMatch(request.Peer)) {
-			r.restartTerm()
-		}
-	}
-	if answer.Nonce = request.Probe.Nonce; answer.Nonce != 0 {
-		n.sendEnvelope(Envelope{Peer: request.Peer, Group: request.Group, Probe: answer})
-	}
-}
-
-func (r *replica) sendProbe(peer NodeID, nonce uint64) {
-	r.node.sendEnvelope(Envelope{Peer: peer, Group: r.id, Probe: &Probe{Nonce: nonce, Last: r.log.getLast()}})
-}
-
-func (r *replica) startProbing() {
-	r.recovery.roundCount, r.recovery.highestTerm, r.recovery.highestLast = 0, 0, r.log.getLast()
-	r.startRound()
-}
-
-func (r *replica) startRound() {
-	r.recovery.nonce, r.recovery.answers = r.node.random.Uint64()|1, map[NodeID]*Probe{}
-	r.sendProbes()
-	r.evaluateRound()
-}
-
-func (r *replica) sendProbes() {
-	required, _ := r.listRequiredVoters()
-	for _, peer := range mergeNodes(required, r.recovery.contacts) {
-		if peer != r.node.config.ID {
-			r.sendProbe(peer, r.recovery.nonce)
-		}
-	}
-	r.recovery.nextTick = r.node.tick + probeRetryTicks
-}
-
-func mergeNodes(lists ...[]NodeID) []NodeID {
-	nodes := slices.Concat(lists...)
-	slices.Sort(nodes)
-	return slices.Compact(nodes)
-}
-
-// listRequiredVoters returns the newest known voters and those that an unapplied change may have added.
-func (r *replica) listRequiredVoters() (required []NodeID, isChangePending bool) {
-	c := &r.recovery
-	c.answers[r.node.config.ID] = r.describeState()
-	for _, answer := range c.answers {
-		if answer.Applied > c.applied {
-			c.applied, c.voters = answer.Applied, answer.Voters
-		}
-	}
-	for _, answer := range c.answers {
-		if answer.ChangeIndex > c.applied {
-			required, isChangePending = append(required, answer.PendingVoters...), true
-		}
-	}
-	return mergeNodes(required, c.voters), isChangePending
-}
-
-func (r *replica) receiveAnswer(peer NodeID, answer *Probe) {
-	c := &r.recovery
-	if c.nonce == 0 || answer.Nonce != c.nonce {
-		return
-	}
-	c.answers[peer], c.highestTerm = answer, max(c.highestTerm, answer.Term)
-	if c.highestLast.IsBefore(answer.Last) {
-		c.highestLast = answer.Last
-	}
-	r.evaluateRound()
-}
-
-// isRoundComplete also updates missingVoters.
-func (r *replica) isRoundComplete() bool {
-	c := &r.recovery
-	required, isChangePending := r.listRequiredVoters()
-	if len(required) == 0 { // No node that answered has any state.
-		required = mergeNodes(c.contacts)
-	}
-	isVoter := slices.Contains(required, r.node.config.ID)
-	c.missingVoters = slices.DeleteFunc(required, func(id NodeID) bool { return c.answers[id] != nil })
-	recoveredCount, incompleteCount, quorumSize := 0, 0, Membership{Voters: c.voters}.getQuorumSize()
-	for _, id := range c.voters {
-		if answer := c.answers[id]; answer != nil && answer.IsRecovered {
-			recoveredCount++
-		} else if answer != nil && answer.IsIncomplete {
-			incompleteCount++
-		}
-	}
-	switch {
-	case len(c.voters) == 0:
-		return false
-	case c.isOverridden:
-		return true
-	case !isVoter && !isChangePending && recoveredCount >= quorumSize:
-		return true // A promotion of this learner would have left a trace in every quorum.
-	}
-	// If a quorum lost its disks, a committed entry may be on none of the others.
-	return len(c.missingVoters) == 0 && incompleteCount < quorumSize
+	applied Position
+	// highestTerm and each peer's highest last position cover the rounds in progress.
+	highestTerm uint64
+	lasts       map[NodeID]Position
+	// target is the result of the last finished probe.
+	target        Position
+	missingVoters []NodeID
+	isOverridden  bool
 }
 
 func (r *replica) evaluateRound() {
@@ -193,8 +69,8 @@ func (r *replica) evaluateRound() {
 		r.startRound()
 		return
 	}
-	c.nonce, c.answers, c.missingVoters = 0, nil, nil
-	c.target, c.nextTick = c.highestLast, r.node.tick+reprobeTicks
+	c.target, c.nextTick = r.findTarget(), r.node.tick+reprobeTicks
+	c.nonce, c.answers, c.lasts, c.missingVoters = 0, nil, nil, nil
 	if c.phase == phaseProbing {
 		c.phase = phaseCatchingUp
 		r.log.state.Term, r.log.state.Vote = max(r.log.state.Term, c.highestTerm), r.node.config.ID
@@ -226,6 +102,7 @@ func (r *replica) tickRecovery() {
 		r.startProbing()
 	default:
 		r.sendProbes()
+		r.evaluateRound()
 		r.publishStatus()
 	}
 }

@@ -251,3 +251,36 @@ func TestReplicaWaitsForALearnerWhosePromotionIsPending(t *testing.T) {
 		}
 	})
 }
+
+func TestOldDiskOfASoleVoterFindsTheLaterVoters(t *testing.T) {
+	runScript(t, func() {
+		s := newSimulation(1, 3, 1, core.Membership{Voters: []core.NodeID{1}})
+		s.runUntil("node 1 leads", time.Second, s.hasPreferredLeaders)
+		first := s.nodes[1]
+		s.measureLongestStall(200 * time.Millisecond)
+		backup := first.disk.CopyAfterPowerLoss(s.random)
+		first.process.core.SetTargetMembership(0, core.Membership{Voters: []core.NodeID{1, 2, 3}, Version: 1})
+		s.runUntil("all three vote", 5*time.Second, func() bool { return len(first.getStatus().Membership.Voters) == 3 })
+		s.checkAllRead()
+		first.restartWithDisk(backup)
+		s.checkAllRead()
+	})
+}
+
+// The leader's last entry reaches only the learner, which cannot campaign. The leader then loses its disk.
+func TestEntryOnOnlyALearnerDoesNotBlockElections(t *testing.T) {
+	runScript(t, func() {
+		s := newSimulation(1, 5, 1, core.Membership{Voters: []core.NodeID{1, 2, 3, 4}, Learners: []core.NodeID{5}})
+		s.runUntil("node 1 leads", 5*time.Second, s.hasPreferredLeaders)
+		s.checkAllRead()
+		s.groups[0].Contacts, s.links[3][2].delay = []core.NodeID{5}, 5*time.Millisecond // The learner answers before the last voter.
+		s.isDropped = func(_ core.NodeID, envelope core.Envelope) bool { return envelope.Raft != nil && envelope.Peer != 5 }
+		s.nodes[1].proposeValue(0, nil)
+		s.runFor(10 * time.Millisecond)
+		s.nodes[1].restartWithDisk(memoryfs.New())
+		s.nodes[2].restartWithDisk(s.nodes[2].disk)
+		s.runFor(100 * time.Millisecond)
+		s.isDropped = nil
+		s.checkAllRead()
+	})
+}

@@ -55,7 +55,7 @@ func newReplica(node *Node, config GroupConfig, stored StoredGroup) *replica {
 		id:         config.ID,
 		log:        memoryLog{state: stored.State, snapshot: header, membership: header.Membership, base: header.Position, entries: stored.Entries},
 		applied:    header.Position,
-		recovery:   recovery{contacts: slices.Clone(config.Contacts)},
+		recovery:   recovery{startedAt: node.tick, contacts: slices.Clone(config.Contacts)},
 		election:   election{preferredLeader: config.PreferredLeader, heardAt: map[NodeID]int{}},
 		durability: durability{isDirty: true, isBaseDirty: true},
 		snapshots:  snapshots{size: len(stored.Snapshot.Data)},

@@ -49,7 +49,7 @@ func (n *simulatedNode) startProcess() {
 	for _, group := range n.groups {
 		history := n.history[group.ID]
 		p.machines = append(p.machines, machine{countAtStart: history.getCount()})
-		group.Contacts = history.initial.Voters
+		group.Contacts = slices.Concat(group.Contacts, history.initial.Voters)
 		p.core.AddGroup(group, contents.Groups[group.ID])
 	}
 	p.scheduleCall(n.drawDuration(core.TickInterval), p.runTick)

@@ -1,0 +1,155 @@
+package core
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+)
+
+// Probe is a request for a replica's state, or the answer. Requests set only Nonce and Last.
+type Probe struct {
+	IsAnswer bool
+	// Nonce is zero in a request that only reports Last to the leader.
+	Nonce uint64
+	Last  Position
+	Term  uint64
+	// Voters is the membership as of the committed entry at Applied.
+	Applied Position
+	Voters  []NodeID
+	// ChangeIndex is the index of the last membership change after Applied, and PendingVoters are those that such changes add.
+	ChangeIndex   uint64
+	PendingVoters []NodeID
+
+	IsIncomplete, IsRecovered bool
+}
+
+func (r *replica) describeState() *Probe {
+	probe := &Probe{
+		IsAnswer: true, Last: r.log.getLast(), Term: r.log.state.Term, Applied: r.applied, Voters: r.log.membership.Voters,
+		IsIncomplete: r.log.state.IsIncomplete, IsRecovered: r.recovery.phase == phaseRecovered,
+	}
+	probe.ChangeIndex, probe.PendingVoters = r.findPendingChanges()
+	return probe
+}
+
+// answerProbe answers from memory, which covers everything that this node has sent, synced or not.
+// A node without a replica stays silent: it may have deleted one that knew of later voters.
+func (r *replica) answerProbe(peer NodeID, request *Probe) {
+	r.processReady()
+	answer := r.describeState()
+	if c := &r.recovery; c.applied.Index > answer.Applied.Index { // Pass on what this replica's own probes have found.
+		answer.Applied, answer.Voters = c.applied, c.voters
+	}
+	if r.role == raft.StateLeader && request.Last.IsBefore(r.getMatch(peer)) {
+		r.restartTerm()
+	}
+	if answer.Nonce = request.Nonce; answer.Nonce != 0 {
+		r.node.sendEnvelope(Envelope{Peer: peer, Group: r.id, Probe: answer})
+	}
+}
+
+func (r *replica) sendProbe(peer NodeID, nonce uint64) {
+	r.node.sendEnvelope(Envelope{Peer: peer, Group: r.id, Probe: &Probe{Nonce: nonce, Last: r.log.getLast()}})
+}
+
+func (r *replica) startProbing() {
+	c := &r.recovery
+	c.roundCount, c.highestTerm, c.lasts = 0, 0, map[NodeID]Position{}
+	r.startRound()
+}
+
+func (r *replica) startRound() {
+	r.recovery.nonce, r.recovery.answers = r.node.random.Uint64()|1, map[NodeID]*Probe{}
+	r.sendProbes()
+	r.evaluateRound()
+}
+
+func (r *replica) sendProbes() {
+	required, _ := r.listRequiredVoters()
+	for _, peer := range mergeNodes(required, r.recovery.contacts) {
+		if peer != r.node.config.ID {
+			r.sendProbe(peer, r.recovery.nonce)
+		}
+	}
+	r.recovery.nextTick = r.node.tick + probeRetryTicks
+}
+
+func mergeNodes(lists ...[]NodeID) []NodeID {
+	nodes := slices.Concat(lists...)
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
+}
+
+// listRequiredVoters returns the newest known voters and those that an unapplied change may have added.
+func (r *replica) listRequiredVoters() (required []NodeID, isChangePending bool) {
+	c := &r.recovery
+	c.answers[r.node.config.ID] = r.describeState()
+	for _, answer := range c.answers {
+		if answer.Applied.Index > c.applied.Index {
+			c.applied, c.voters = answer.Applied, answer.Voters
+		}
+	}
+	for _, answer := range c.answers {
+		if answer.ChangeIndex > c.applied.Index {
+			required, isChangePending = append(required, answer.PendingVoters...), true
+		}
+	}
+	return mergeNodes(required, c.voters), isChangePending
+}
+
+func (r *replica) receiveAnswer(peer NodeID, answer *Probe) {
+	c := &r.recovery
+	if c.nonce == 0 || answer.Nonce != c.nonce {
+		return
+	}
+	c.answers[peer], c.highestTerm = answer, max(c.highestTerm, answer.Term)
+	if c.lasts[peer].IsBefore(answer.Last) {
+		c.lasts[peer] = answer.Last
+	}
+	r.evaluateRound()
+}
+
+// isRoundComplete also updates missingVoters.
+func (r *replica) isRoundComplete() bool {
+	c := &r.recovery
+	required, isChangePending := r.listRequiredVoters()
+	if len(required) == 0 { // No node that answered has any state.
+		required = mergeNodes(c.contacts)
+	}
+	isVoter := slices.Contains(required, r.node.config.ID)
+	c.missingVoters = slices.DeleteFunc(required, func(id NodeID) bool { return c.answers[id] != nil })
+	recoveredCount, incompleteCount, isConfirmed := 0, 0, c.applied == InitialPosition
+	for _, id := range c.voters {
+		answer := c.answers[id]
+		if answer != nil && answer.IsRecovered {
+			recoveredCount++
+		} else if answer != nil && answer.IsIncomplete {
+			incompleteCount++
+		}
+		isConfirmed = isConfirmed || answer != nil && !answer.IsIncomplete && id != r.node.config.ID
+	}
+	switch quorumSize := (Membership{Voters: c.voters}).getQuorumSize(); {
+	case len(c.voters) == 0:
+		return false
+	case c.isOverridden:
+		return true
+	case !isVoter && !isChangePending && recoveredCount >= quorumSize:
+		return true // A promotion of this learner would have left a trace in every quorum.
+	default: // If a quorum lost its disks, a committed entry may be on none of the others.
+		return len(c.missingVoters) == 0 && incompleteCount < quorumSize && (isConfirmed || r.node.tick >= c.startedAt+unconfirmedTicks)
+	}
+}
+
+// findTarget returns a position at or after every committed entry. It ignores the uncommitted
+// entries of nodes that cannot campaign, because no leader might ever have them.
+func (r *replica) findTarget() Position {
+	c := &r.recovery
+	c.lasts[r.node.config.ID] = r.log.getLast()
+	target := c.applied
+	for _, id := range c.voters {
+		if target.IsBefore(c.lasts[id]) {
+			target = c.lasts[id]
+		}
+	}
+	return target
+}
