@@ -40,7 +40,7 @@ So the hedge is what meets the goal, and reacting to the election gains about 10
 - My first measurement ran seven clusters at once on 7 cores, while aggregators still used 0.7 core when idle. It gave 991 ms for the pause and 604 ms for the kill. That measured the machine; the table is from three at a time, on a later commit.
 - The first version cancelled its call to the leader when the result arrived locally. On HTTP/1.1, cancelling closes the connection, so a command could cost a TLS handshake, and a paused leader got a new connection every 200 ms from each command. I noticed when the same pattern in the totals client starved an aggregator. Now one attempt is in flight and runs to its end, and the client uses HTTP/2 over TLS. The ablation above predates this change, which I did not measure by itself.
 - The table of keys was bounded by count only. A cue's result can have 64 KiB, so 50,000 of them could take 3 GB. It is now bounded in bytes too.
-- Hedging after 5 s made a second hub repeat a million-seat import that was merely taking its normal time. Bulk requests now go to a hub that has just answered `/healthz`.
+- A hedge after 5 s would make a second hub repeat a million-seat import, which took 6 to 7 s on a healthy one. Bulk requests now go to a hub that has just answered `/healthz`.
 
 ## Not built
 

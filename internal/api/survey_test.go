@@ -3,6 +3,7 @@ package api
 import (
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"slices"
@@ -108,7 +109,7 @@ func TestRunbookCoversEveryAlert(t *testing.T) {
 }
 
 func TestPreflightNeedsNoToken(t *testing.T) {
-	request, response := httptest.NewRequest("OPTIONS", "/v1/cues", nil), httptest.NewRecorder()
+	request, response := httptest.NewRequest(http.MethodOptions, "/v1/cues", nil), httptest.NewRecorder()
 	request.Header.Set("Origin", "https://other-hub.example")
 	newTestServer(t).ServeHTTP(response, request)
 	if header := response.Header(); response.Code != 204 || !strings.Contains(header.Get("Access-Control-Allow-Headers"), "Authorization") || header.Get("Access-Control-Allow-Credentials") != "" {

@@ -11,4 +11,6 @@
 //
 // Every command carries an idempotency key, and the machine remembers the outcome under that key.
 // A command can therefore be proposed any number of times, through any hubs, and is applied once.
+//
+// The [Evacuation] is the one piece of state outside the log. Nodes merge it on their view streams.
 package control

@@ -3,7 +3,6 @@ package control
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -12,24 +11,6 @@ import (
 	"github.com/serinth-live/serinth/internal/config"
 	"github.com/serinth-live/serinth/internal/platform"
 	"github.com/serinth-live/serinth/internal/transport"
-)
-
-// On a view stream the hub sends a view at first and after each change,
-// and the node sends its status once in each StatusInterval, every few times with its metrics.
-// Both send the evacuation state at first and after each change.
-const (
-	viewService = "control.view"
-
-	kindView       = 1 // JSON of View
-	kindMetrics    = 2 // Length-delimited Prometheus metric families
-	kindStatus     = 3 // JSON of Status
-	kindEvacuation = 4 // JSON of Evacuation
-
-	// metricsInterval is longer than StatusInterval because gathering costs more than the rest of a status.
-	metricsInterval = 5 * time.Second
-
-	// StatusInterval is how often a node sends its status.
-	StatusInterval = time.Second
 )
 
 // Status is what a node says about itself.
@@ -194,36 +175,4 @@ func (f *Follower) mergeView(payload []byte) error {
 		f.view.Set(view)
 	}
 	return nil
-}
-
-// writeEvacuation buffers the latch's state and returns the channel of its next change.
-func writeEvacuation(conn *transport.Conn, latch *EvacuationLatch) <-chan struct{} {
-	state, changed := latch.Watch()
-	payload, _ := json.Marshal(state) // Its fields always encode.
-	conn.Write(kindEvacuation, payload)
-	return changed
-}
-
-func mergeEvacuation(payload []byte, latch *EvacuationLatch) (Evacuation, error) {
-	var state Evacuation
-	if err := json.Unmarshal(payload, &state); err != nil {
-		return state, fmt.Errorf("decode evacuation state: %w", err)
-	}
-	latch.merge(state)
-	return state, nil
-}
-
-// runDuplex runs both directions of conn until either ends.
-func runDuplex(ctx context.Context, conn *transport.Conn, send func(context.Context, *transport.Conn) error, receive func(*transport.Conn) error) error {
-	ctx, cancel := context.WithCancel(ctx)
-	sendResult := make(chan error)
-	go func() {
-		err := send(ctx, conn)
-		conn.Close()
-		sendResult <- err
-	}()
-	err := receive(conn)
-	cancel()
-	conn.Close()
-	return errors.Join(err, <-sendResult)
 }
