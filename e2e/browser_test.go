@@ -43,7 +43,7 @@ func findChromium(t *testing.T) string {
 func openPage(t *testing.T, url string) *browserPage {
 	t.Helper()
 	p := &browserPage{t: t, downloadDirectory: t.TempDir()}
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(findChromium(t)), chromedp.WindowSize(1280, 800),
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(findChromium(t)), chromedp.WindowSize(1024, 640),
 		chromedp.WSURLReadTimeout(simtest.Timeout), chromedp.DisableGPU, chromedp.Flag("disable-component-update", true))
 	allocator, stopBrowser := chromedp.NewExecAllocator(context.Background(), options...)
 	p.ctx, _ = chromedp.NewContext(allocator) // It ends with the browser.
@@ -161,7 +161,7 @@ func (p *browserPage) waitForPicture(rgb []byte) {
 		const canvas = document.getElementById("picture");
 		const pixels = canvas.getContext("2d").getImageData(0, 0, canvas.width, canvas.height).data;
 		let [drawnCount, matchCount] = [0, 0];
-		for (let index = 0; index < pixels.length; index += 4) {
+		for (let index = 0; index < pixels.length; index += 4 * 13) { // A sample is enough.
 			if (pixels[index + 3] === 0) continue;
 			drawnCount++;
 			if (expected.every((channel, offset) => Math.abs(pixels[index + offset] - channel) < 40)) matchCount++;

@@ -279,6 +279,14 @@ func TestLeaderboardScreenOutlivesItsHub(t *testing.T) {
 	}
 	page.waitUntil(`(shakes) => window.shownShakes.at(-1) > shakes && document.getElementById("connection").hidden`, totals.Shakes)
 	checkShakes()
+
+	page.run(chromedp.Navigate(cluster.World.Cluster.Hubs[0].APIURL() + "/screen.html?contest#token=" + cluster.World.APIToken))
+	page.waitForText("#title", "starts soon")
+	if _, err := cluster.API.OpenContest(t.Context(), "", client.ContestRequest{Name: "Encore"}); err != nil {
+		t.Fatal(err)
+	}
+	page.waitForText("#title", "Encore")
+	page.waitForText("#seats", "seat")
 }
 
 func TestDemoConsoleShowsBandsAndCausesFailures(t *testing.T) {
