@@ -38,6 +38,7 @@ var checks = map[string]func(history, *result){
 	"idempotency":        checkIdempotency,
 	"refusals":           checkRefusals,
 	"recovery":           checkRecovery,
+	"evacuation_delay":   checkEvacuationDelay,
 	"evacuation":         checkEvacuation,
 	"csv_text":           checkCSVText,
 	"cue_durability":     checkCueDurability,
@@ -54,9 +55,9 @@ var checks = map[string]func(history, *result){
 	"totals_progress":    checkTotalsProgress,
 }
 
-func runChecks(h history, isLagChecked bool) (results []result) {
+func runChecks(h history, skippedNames ...string) (results []result) {
 	for _, name := range slices.Sorted(maps.Keys(checks)) {
-		if name != "totals_progress" || isLagChecked {
+		if !slices.Contains(skippedNames, name) {
 			r := result{name: name}
 			checks[name](h, &r)
 			results = append(results, r)
@@ -122,11 +123,10 @@ func checkRecovery(h history, r *result) {
 	}
 }
 
-// checkEvacuation: a start needs only one hub, and from then until the release no hub sees gateways with the look off.
-func checkEvacuation(h history, r *result) {
-	faults, releases, reads := h.getKinds("fault"), h.getCommands("release"), h.getSuccesses("evacuation")
-	hubs := map[string]bool{}
-	for _, read := range reads {
+// checkEvacuationDelay: a start needs only one running hub.
+func checkEvacuationDelay(h history, r *result) {
+	faults, hubs := h.getKinds("fault"), map[string]bool{}
+	for _, read := range h.getKinds("evacuation") {
 		hubs[fmt.Sprint("hub/", read.Hub)] = true
 	}
 	for _, start := range h.getCommands("evacuate") {
@@ -139,6 +139,13 @@ func checkEvacuation(h history, r *result) {
 		if len(runningHubs) > 0 {
 			r.assert(start.isSuccess() && start.End-start.Start < evacuationTimeout, "no evacuation within %v although %v ran: %v", evacuationTimeout, runningHubs, start)
 		}
+	}
+}
+
+// checkEvacuation: from a start until its release, no hub sees gateways with the look off.
+func checkEvacuation(h history, r *result) {
+	releases, reads := h.getCommands("release"), h.getSuccesses("evacuation")
+	for _, start := range h.getCommands("evacuate") {
 		index := slices.IndexFunc(releases, func(release operation) bool { return release.Start > start.End })
 		for _, read := range reads {
 			if start.isSuccess() && index >= 0 && read.Start > start.End+evacuationSpreadTime && read.End < releases[index].Start {

@@ -10,11 +10,7 @@ import (
 	"time"
 )
 
-const (
-	maxTotalsLag = 2 * time.Second
-	// sequenceWindow is how far behind a band's highest sequence number a report may still be counted.
-	sequenceWindow = 256
-)
+const maxTotalsLag = 2 * time.Second
 
 // observation is the value of a counter at some instant during an operation.
 type observation struct {
@@ -133,25 +129,17 @@ func checkTotalsConsistent(h history, r *result) {
 	}
 }
 
-// checkAtMostOnce: between two exports, no band gains more reports than it sent.
+// checkAtMostOnce: no band has more reports than it sent. A new event raises a band's boot count by one and restarts
+// its sequence, so the sequence is the number sent in this event unless the boot count has risen further.
 func checkAtMostOnce(h history, r *result) {
 	type eventBand struct{ event, id uint64 }
-	seen := map[eventBand]band{}
+	bootCounts := map[eventBand]uint64{}
 	for _, o := range h.getSuccesses("export") {
+		eventNumber := getQueryEvent(o.Path)
 		for _, b := range parseBands(o.Response) {
-			key := eventBand{getQueryEvent(o.Path), b.ID}
-			first, exists := seen[key]
-			if !exists {
-				seen[key] = b
-				continue
-			}
-			// Reports that were missing at the first export may have arrived since. After a reboot their number is unknown.
-			missingCount := uint64(sequenceWindow)
-			if first.Sequence >= first.Reports {
-				missingCount = min(first.Sequence-first.Reports, sequenceWindow)
-			}
-			if b.BootCount == first.BootCount && b.Sequence >= first.Sequence {
-				r.assert(b.Reports <= first.Reports+b.Sequence-first.Sequence+missingCount, "in event %d a band went from %+v to %+v", key.event, first, b)
+			bootCounts[eventBand{eventNumber, b.ID}] = b.BootCount
+			if previous, exists := bootCounts[eventBand{eventNumber - 1, b.ID}]; exists && b.BootCount == previous+1 {
+				r.assert(b.Reports <= b.Sequence, "event %d counts more reports than were sent: %+v", eventNumber, b)
 			}
 		}
 	}

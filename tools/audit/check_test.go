@@ -31,6 +31,7 @@ var validHistory = []string{
 	`second bind|bind|/v1/bindings/2|f|{` + seatA + `}|409|`,
 	`swap|swap||g|{"old_band_id":1,"new_band_id":2}|200|`,
 	`binding|binding|/v1/bindings/2|||200|{` + seatA + `}`,
+	`old export|export|/v1/bands.csv?event=1|||200|` + bandHeader + "1,A,1,1,0,9,true,9,0,9",
 	`event|event||h|{"name":"e","expected_current":1}|201|{"number":2}`,
 	`events|events||||200|{"current":{"number":2},"events":[{"number":1},{"number":2,"name":"e"}]}`,
 	`contest|contest||i|{"name":"c"}|201|{"id":1}`,
@@ -72,13 +73,13 @@ const defaultInterval = 800 * time.Millisecond
 
 func TestValidHistoryPassesEveryCheck(t *testing.T) {
 	var output strings.Builder
-	if !printResults(&output, runChecks(buildHistory(t, "", "", "", defaultInterval), true)) {
+	if !printResults(&output, runChecks(buildHistory(t, "", "", "", defaultInterval))) {
 		t.Error(output.String())
 	}
 }
 
 func TestEmptyHistoryFails(t *testing.T) {
-	if printResults(io.Discard, runChecks(nil, true)) {
+	if printResults(io.Discard, runChecks(nil)) {
 		t.Error("an empty history passed")
 	}
 }
@@ -92,7 +93,7 @@ func TestEveryCheckDetectsAViolation(t *testing.T) {
 		{"recovery", "ready", "|200|", "|0|"},
 		{"recovery", "release", "|200|", "|503|"},
 		{"evacuation", "evacuation", "true", "false"},
-		{"evacuation", "evacuate", "|200|", "|503|"},
+		{"evacuation_delay", "evacuate", "|200|", "|503|"},
 		{"csv_text", "export", "'=A", "=A"},
 		{"cue_durability", "final", firstCue + ",", ""},
 		{"cue_durability", "final", firstCue, firstCue + "," + firstCue},

@@ -32,7 +32,7 @@ func main() {
 	flag.DurationVar(&o.duration, "duration", time.Minute, "duration of the workload")
 	flag.Uint64Var(&o.seed, "seed", 1, "selects the faults")
 	flag.IntVar(&o.inputPort, "input-port", 0, "UDP port for DDP input; hub N listens on this plus N. 0: no live input")
-	flag.BoolVar(&o.isLagChecked, "check-lag", true, "check that totals advance every 2 s; needs at most one faulty machine at a time")
+	flag.BoolVar(&o.isLagChecked, "check-lag", true, "check the delays of totals and evacuations; turn it off if faults from outside overlap")
 	flag.Parse()
 
 	operations, err := obtainHistory(o)
@@ -40,8 +40,13 @@ func main() {
 		log.Print(err)
 		os.Exit(2)
 	}
-	isLagChecked := o.isLagChecked && (o.faultMix == "none" || o.faultMix == "single")
-	if !printResults(os.Stdout, runChecks(newHistory(operations), isLagChecked)) {
+	var skippedNames []string
+	if !o.isLagChecked {
+		skippedNames = []string{"totals_progress", "evacuation_delay"}
+	} else if o.faultMix != "none" && o.faultMix != "single" {
+		skippedNames = []string{"totals_progress"}
+	}
+	if !printResults(os.Stdout, runChecks(newHistory(operations), skippedNames...)) {
 		os.Exit(1)
 	}
 }

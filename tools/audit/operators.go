@@ -101,9 +101,14 @@ func (w *workload) changeBinding() {
 
 func (w *workload) runContest() {
 	result := w.submitReplayable("contest", http.MethodPost, "/v1/contests", encodeJSON(map[string]any{"name": w.newName(), "duration_s": 3}))
-	if result.isSuccess() && mathrand.IntN(2) == 0 {
+	if !result.isSuccess() {
+		return
+	}
+	id := decodeJSON[contest](result.Response).ID
+	w.lastContestID.Store(id)
+	if mathrand.IntN(2) == 0 {
 		time.Sleep(mathrand.N(3 * time.Second))
-		w.submitReplayable("close", http.MethodPost, fmt.Sprintf("/v1/contests/%d/close", decodeJSON[contest](result.Response).ID), "")
+		w.submitReplayable("close", http.MethodPost, fmt.Sprintf("/v1/contests/%d/close", id), "")
 	}
 }
 
@@ -117,7 +122,7 @@ func (w *workload) startEvent() {
 func (w *workload) runEvacuation() {
 	started := w.submit("evacuate", http.MethodPut, "/v1/evacuation", `{"on":true}`)
 	time.Sleep(2500 * time.Millisecond)
-	w.submit("release", http.MethodPut, "/v1/evacuation", encodeJSON(map[string]any{"on": false, "id": decodeJSON[evacuation](started.Response).ID}))
+	w.submitReplayable("release", http.MethodPut, "/v1/evacuation", encodeJSON(map[string]any{"on": false, "id": decodeJSON[evacuation](started.Response).ID}))
 }
 
 // sendInvalidRequest sends a cue that must be refused. Its kind names the expected status.

@@ -33,7 +33,7 @@ type workload struct {
 	boundIDs, watchedIDs   []uint64
 	firstEvent, firstCueID uint64
 
-	serial, event, lastCueID atomic.Uint64
+	serial, event, lastCueID, lastContestID atomic.Uint64
 
 	mutex     sync.Mutex
 	submitted []operation // Decided commands, for replays.
@@ -151,6 +151,7 @@ func (w *workload) readRandomResource(hub int) {
 		{"binding", fmt.Sprint("/v1/bindings/", chooseElement(w.boundIDs))},
 		{"leaderboard", "/v1/leaderboard"},
 		{"standing", "/v1/contests/latest"},
+		{"standing", fmt.Sprint("/v1/contests/", max(w.lastContestID.Load(), 3)-rand.Uint64N(3))},
 		{"events", "/v1/events"},
 		{"frame", "/v1/frame"},
 		{"evacuation", "/v1/evacuation"},
