@@ -101,11 +101,10 @@ func (s *liveStore) runDeadlines(ctx context.Context, clock Clock) {
 		if reading := clock.Read(); current.hasPixels() && !reading.IsSynchronized {
 			deadline = time.After(idleInterval)
 		} else if current.hasPixels() {
-			frame := getSampleFrame(reading.Time.Add(-relayTimeout))
 			s.lock()
-			s.selector.chooseThrough(frame)
+			next := s.selector.advance(reading.Time)
 			s.mutex.Unlock()
-			deadline = time.After(min(getSampleTime(frame+1).Add(relayTimeout).Sub(reading.Time), radio.FrameInterval))
+			deadline = time.After(min(next.Sub(reading.Time), radio.FrameInterval))
 		}
 		select {
 		case <-ctx.Done():

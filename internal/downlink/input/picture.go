@@ -13,12 +13,14 @@ import (
 //
 //	-112 ms  the input hubs sample their canvases and relay them
 //	 -92 ms  a hub that lacks the primary's picture stops waiting for it
+//	 -72 ms  a hub that lacks both pictures, for the first time, stops waiting for either
 //	 -63 ms  gateways hand the frame to their radios
 //
 // A change waits up to one frame for its sample, so input-to-light is 112 to 145 ms.
 const (
 	sampleLead        = 112 * time.Millisecond
 	relayTimeout      = 20 * time.Millisecond
+	stallTimeout      = 40 * time.Millisecond
 	pictureHeaderSize = 30
 )
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -57,6 +58,46 @@ func TestFrameSelection(t *testing.T) {
 			}
 			if !bytes.Equal(chosen, test.expected) {
 				t.Errorf("choices are %v, expected %v", chosen, test.expected)
+			}
+		})
+	}
+}
+
+func TestWaitForDelayedPictures(t *testing.T) {
+	const absent = -1
+	for _, test := range []struct {
+		name string
+		// primaryDelays and standbyDelays hold the time in ms from each frame's sample to its arrival.
+		primaryDelays, standbyDelays []int
+		// expected holds, for each frame, the frame of the chosen picture and the time in ms of the choice.
+		expected [][2]int
+	}{
+		{"one stall", []int{1, 30, 1}, []int{1, 31, 1}, [][2]int{{0, 1}, {1, 30}, {2, 1}}},
+		{"stall of the only hub", []int{absent, absent, absent}, []int{1, 30, 1}, [][2]int{{0, 20}, {1, 30}, {2, 20}}},
+		{"slow link", []int{1, 45, 45, 45}, []int{absent, absent, absent, absent}, [][2]int{{0, 1}, {0, 40}, {1, 20}, {2, 20}}},
+		{"primary fails", []int{1, absent, absent, absent, absent}, []int{2, 2, 2, 2, 2}, [][2]int{{0, 1}, {1, 20}, {2, 20}, {3, 20}, {4, 2}}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			var choices [][2]int
+			now := getSampleTime(firstFrame)
+			getElapsed := func(frame uint32) int { return int(now.Sub(getSampleTime(frame)).Milliseconds()) }
+			selector := frameSelector{nextFrame: firstFrame, publish: func(frame uint32, p *picture) {
+				choices = append(choices, [2]int{int(p.frame - firstFrame), getElapsed(frame)})
+			}}
+			for deadline := now; len(choices) < len(test.expected); now = now.Add(time.Millisecond) {
+				for rank, delays := range [][]int{test.primaryDelays, test.standbyDelays} {
+					for index, delay := range delays {
+						if frame := uint32(firstFrame + index); delay != absent && getElapsed(frame) == delay {
+							selector.add(rank, newPicture(rank, frame, 0))
+						}
+					}
+				}
+				if now >= deadline {
+					deadline = selector.advance(now)
+				}
+			}
+			if !slices.Equal(choices, test.expected) {
+				t.Errorf("choices are %v, expected %v", choices, test.expected)
 			}
 		})
 	}

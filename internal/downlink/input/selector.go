@@ -1,6 +1,11 @@
 package input
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"github.com/serinth-live/serinth/radio"
+)
 
 const (
 	// stalenessMargin is how much older its data must be for an input hub to be passed over. It exceeds the
@@ -17,6 +22,8 @@ type frameSelector struct {
 	newest [inputHubCount]*picture
 	// nextFrame is the first frame without a choice.
 	nextFrame uint32
+	// expiredFrame is the last frame whose relayTimeout has passed, and timelyFrame the last that had a picture by then.
+	expiredFrame, timelyFrame uint32
 	// publish is called once for each frame, in order. The picture is nil if none has ever arrived.
 	publish func(frame uint32, chosen *picture)
 }
@@ -28,14 +35,43 @@ func (s *frameSelector) add(rank int, p *picture) {
 	}
 	s.chooseThrough(p.frame - 1)
 	s.newest[rank] = p
-	primary, standby := s.newest[0], s.newest[1]
-	if primary == nil || primary.frame != p.frame {
-		return
-	}
-	isGood := !primary.isPartial && getSampleTime(p.frame).Sub(primary.receivedAt) <= stalenessMargin
-	if isGood || standby != nil && standby.frame == p.frame {
+	if p.frame <= s.expiredFrame || s.isChoiceKnown(p.frame) {
 		s.chooseThrough(p.frame)
 	}
+}
+
+// isChoiceKnown reports whether no picture that is still expected could be better for frame.
+func (s *frameSelector) isChoiceKnown(frame uint32) bool {
+	primary, standby := s.newest[0], s.newest[1]
+	hasStandby := standby != nil && standby.frame == frame
+	switch {
+	case primary == nil:
+		return false
+	case primary.frame+maxGapFrameCount < frame:
+		return hasStandby && standby.isFresh()
+	}
+	return primary.frame == frame && (hasStandby || primary.isFresh())
+}
+
+func (p *picture) isFresh() bool {
+	return !p.isPartial && getSampleTime(p.frame).Sub(p.receivedAt) <= stalenessMargin
+}
+
+// advance chooses the frames whose wait has ended at now, and returns the time at which the next one ends.
+// Only the first frame without any picture waits until stallTimeout: that hides a stall of either
+// end, whereas a link that stays slow must leave the usual time for rendering and delivery.
+func (s *frameSelector) advance(now radio.VenueTime) radio.VenueTime {
+	frame := getSampleFrame(now.Add(-relayTimeout))
+	if frame != s.expiredFrame && slices.ContainsFunc(s.newest[:], func(p *picture) bool { return p != nil && p.frame >= frame }) {
+		s.timelyFrame = frame
+	}
+	s.expiredFrame = frame
+	if deadline := getSampleTime(frame).Add(stallTimeout); s.timelyFrame == frame-1 && now < deadline {
+		s.chooseThrough(frame - 1)
+		return deadline
+	}
+	s.chooseThrough(frame)
+	return getSampleTime(frame + 1).Add(relayTimeout)
 }
 
 // chooseThrough stops waiting for the frames up to last.
