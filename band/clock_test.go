@@ -147,3 +147,29 @@ func FuzzReceivePacket(f *testing.F) {
 		}
 	})
 }
+
+// ESPixelStick issue 380: a receiver whose clock was 5% fast ran 3 s ahead after a minute.
+func TestFastOscillatorSkipsAndNeverMistimes(t *testing.T) {
+	const beaconDuration, outageDuration = 5 * time.Second, 10 * time.Second
+	for _, driftPPM := range []radio.LocalTime{DefaultDriftPPM, 1000, 50_000} {
+		f := newFixture(t)
+		playCount := 0
+		for ; time.Duration(f.now) < beaconDuration+outageDuration; f.now = f.now.Add(time.Millisecond) {
+			oscillator := f.now + f.now*driftPPM/1e6
+			if elapsed := time.Duration(f.now); elapsed < beaconDuration && elapsed%(25*time.Millisecond) == 0 {
+				beacon := f.newBeacon(0, 0)
+				f.ReceiveBeacon(oscillator, &beacon)
+			}
+			f.ReceiveTile(oscillator, newTile(t, newTileHeader(f.getUpcomingFrame(), 1), red))
+			if play, isPlayed := f.Play(oscillator); isPlayed {
+				playCount++
+				if playError := f.getVenueTime().Sub(radio.GetPlayTime(play.Frame)); playError.Abs() > radio.PlayTolerance {
+					t.Fatalf("at %d ppm, frame %d played %v off", driftPPM, play.Frame, playError)
+				}
+			}
+		}
+		if driftPPM == DefaultDriftPPM && playCount < int(outageDuration/radio.FrameInterval) {
+			t.Errorf("at %d ppm, only %d frames played", driftPPM, playCount)
+		}
+	}
+}
