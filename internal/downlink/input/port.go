@@ -108,7 +108,7 @@ func (p *port) poll(reading venueclock.Reading, now time.Time, cutoff radio.Venu
 		p.handleDatagram(min(reading.Time.Add(datagram.ReceivedAt.Sub(now)), cutoff), datagram)
 	}
 	if len(datagrams) > 0 && now.Sub(datagrams[0].ReceivedAt) > stallThreshold {
-		p.recordGap(cutoff)
+		p.recordGap(reading.Time.Add(time.Since(now))) // The sockets were full until this poll.
 	}
 	p.advance(cutoff)
 	if p.syncAddress != 0 && p.isMulticast() && p.err == nil {

@@ -33,30 +33,6 @@ const (
 	outcomeUnsynchronized outcome = "hub_unsynchronized"
 )
 
-// canvas is the pixels of one input.
-type canvas struct {
-	pixels []byte
-	// isChanged is set by writers and cleared by the sampler.
-	isChanged bool
-	// receivedAt is when pixels last arrived, or 0. Without more, the source is lost at lostAt.
-	receivedAt, lostAt radio.VenueTime
-	// Until completeAt some pixels may be missing, because an idle source repeats them only rarely.
-	completeAt radio.VenueTime
-}
-
-// recordArrival notes pixels from a source that repeats all of them within timeout.
-func (c *canvas) recordArrival(now radio.VenueTime, timeout time.Duration) {
-	if now > c.lostAt {
-		c.completeAt = now.Add(timeout)
-	}
-	c.receivedAt, c.lostAt = now, now.Add(timeout)
-}
-
-func (c *canvas) write(offset int, data []byte) {
-	copy(c.pixels[offset:], data)
-	c.isChanged = true
-}
-
 // ddpSender is the one address that may write a DDP input's canvas.
 type ddpSender struct {
 	address netip.Addr
@@ -126,7 +102,7 @@ func (r *receiver) handleSACN(now radio.VenueTime, data []byte, source *sourceTr
 	case err != nil:
 		return outcomeMalformed, err
 	case packet.IsSync:
-		return r.merger.addSync(now, key, packet.Sequence), nil
+		return r.handleSync(now, key, packet.Sequence), nil
 	case packet.IsPreview:
 		return outcomePreview, nil
 	}
@@ -150,7 +126,7 @@ func (r *receiver) handleArtNet(now radio.VenueTime, datagram udpgroup.Datagram,
 	case packet.Opcode == protocol.OpDMX:
 		return r.handleDMX(now, source, dmxPacket{syncKey: key, universe: packet.Universe, sequence: packet.Sequence, runsWithoutSync: true, slots: packet.Slots}), nil
 	case packet.Opcode == protocol.OpSync:
-		return r.merger.addSync(now, key, 0), nil
+		return r.handleSync(now, key, 0), nil
 	case packet.Opcode == protocol.OpPoll:
 		if source.admitPoll(now) {
 			r.pollers = append(r.pollers, datagram.Source)
@@ -160,6 +136,14 @@ func (r *receiver) handleArtNet(now radio.VenueTime, datagram udpgroup.Datagram,
 		return r.chaser.addTimecode(now, datagram.Source.Addr(), packet.Timecode), nil
 	}
 	return outcomeUnpatched, nil
+}
+
+func (r *receiver) handleSync(now radio.VenueTime, key syncKey, sequence uint8) outcome {
+	result := r.merger.addSync(now, key, sequence)
+	if result == outcomeAccepted {
+		r.canvas.recordSync(now)
+	}
+	return result
 }
 
 func (r *receiver) handleDMX(now radio.VenueTime, source *sourceTraffic, packet dmxPacket) outcome {
@@ -225,13 +209,16 @@ func (r *receiver) handleDDP(now radio.VenueTime, datagram udpgroup.Datagram) (o
 	} else if copy(r.ddp.held[offset:], packet.Data); packet.IsPush {
 		r.canvas.write(0, r.ddp.held)
 	}
+	if packet.IsPush {
+		r.canvas.recordSync(now)
+	}
 	return outcomeAccepted, nil
 }
 
 // recordGap notes that datagrams may have been discarded before now.
 func (r *receiver) recordGap(now radio.VenueTime) {
 	r.fixture.reset()
-	r.canvas.completeAt = now.Add(r.merger.rules.lossTimeout)
+	r.canvas.recordGap(now, r.merger.rules.lossTimeout)
 }
 
 // advance applies the timeouts up to now.

@@ -11,6 +11,7 @@ import (
 	"github.com/serinth-live/serinth/internal/downlink/input/protocol"
 	"github.com/serinth-live/serinth/internal/downlink/input/protocol/protocoltest"
 	"github.com/serinth-live/serinth/internal/downlink/input/udpgroup"
+	"github.com/serinth-live/serinth/radio"
 )
 
 var (
@@ -222,6 +223,39 @@ func TestDDPPush(t *testing.T) {
 	h.wait(ddpTimeout + 1)
 	h.send(backupDesk, encode(0, false, 9))
 	h.expectPixels(0, 9, 2, 1)
+}
+
+func TestFramesTornByAStallAreNotSampled(t *testing.T) {
+	for protocolName, sendFrame := range map[string]func(h *harness, level byte, isWhole bool){
+		protocolDDP: func(h *harness, level byte, isWhole bool) {
+			if isWhole {
+				h.send(mainDesk, protocoltest.EncodeDDP(protocol.DDP{Data: []byte{level}}))
+			}
+			h.send(mainDesk, protocoltest.EncodeDDP(protocol.DDP{Offset: 510, Data: []byte{level}, IsPush: true}))
+		},
+		protocolArtNet: func(h *harness, level byte, isWhole bool) {
+			if isWhole {
+				h.sendArtDMX(mainDesk, 0, level, 0)
+			}
+			h.sendArtDMX(mainDesk, 1, level, 0)
+			h.send(mainDesk, artSync)
+		},
+	} {
+		h, s := newHarness(t, client.Input{Protocol: protocolName}), sampler{}
+		for index, step := range []struct {
+			isWhole, endsStall bool
+			expected           byte
+		}{{true, false, 1}, {true, false, 2}, {false, true, 2}, {false, false, 2}, {true, false, 5}} {
+			h.wait(radio.FrameInterval)
+			if sendFrame(h, byte(index+1), step.isWhole); step.endsStall {
+				h.recordGap(h.now)
+			}
+			pixels := s.sample(getSampleFrame(h.now), []*canvas{&h.canvas}, []seatMap{nil}, admitAll).pixels
+			if pixels[0] != step.expected || pixels[510] != step.expected {
+				t.Errorf("%s, step %d: levels are %d and %d, expected %d", protocolName, index, pixels[0], pixels[510], step.expected)
+			}
+		}
+	}
 }
 
 // FuzzReceiver feeds two datagrams, so that state left by the first is exercised too.

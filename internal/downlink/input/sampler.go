@@ -33,11 +33,11 @@ func (s *sampler) sample(frame uint32, canvases []*canvas, seatMaps []seatMap, a
 		return nil
 	}
 	c := canvases[chosen]
-	if c.isChanged && !slices.Equal(c.pixels, s.snapshots[chosen]) || s.snapshots[chosen] == nil {
+	if isNew := c.isChanged && !c.isTorn(now); isNew && !slices.Equal(c.pixels, s.snapshots[chosen]) || s.snapshots[chosen] == nil {
 		s.snapshots[chosen] = slices.Clone(c.pixels)
 		s.seatColors[chosen] = seatMaps[chosen].mapCanvas(s.snapshots[chosen])
 	}
-	c.isChanged = false
+	c.isChanged = c.isChanged && c.isTorn(now)
 	p := &picture{frame: frame, input: uint8(chosen), receivedAt: c.receivedAt, lostAt: c.lostAt, isPartial: now < c.completeAt, pixels: s.snapshots[chosen]}
 	if admit(frame, s.seatColors[chosen]) {
 		s.admitted = p
