@@ -3,12 +3,14 @@ package e2e
 import (
 	"context"
 	"encoding/csv"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/serinth-live/serinth/client"
+	"github.com/serinth-live/serinth/internal/downlink/show"
 	"github.com/serinth-live/serinth/internal/sim/simtest"
 )
 
@@ -34,6 +36,23 @@ func TestContestOutlivesAMachineAndItsEvent(t *testing.T) {
 	runCommand(0, "closed", "contest close")
 	final := waitForContest(func(standing client.ContestStanding) bool { return standing.State == "final" })
 	runCommand(0, "PER HEAD", "contest show --per-head")
+	v, _, err := cluster.World.LoadVenue()
+	if err != nil {
+		t.Fatal(err)
+	}
+	runCommand(0, "starts", "cue fire winner target=section")
+	simtest.WaitUntil(t, func(ctx context.Context) error {
+		var timeline show.Timeline
+		standing, err := cluster.API.GetContest(ctx, 1, 1)
+		if err := errors.Join(err, cluster.API.GetTimeline(ctx, &timeline)); err != nil {
+			return err
+		}
+		winner, standings := standing.Entries[0], timeline.GetNewestEntry().Standings
+		if standings == nil || standings.WinnerSeat == nil || v.Seats[*standings.WinnerSeat].BandID != winner.BandID || standings.WinnerSection != standing.Sections[0].Section {
+			return fmt.Errorf("cue shows %+v, expected %+v", standings, winner)
+		}
+		return nil
+	})
 
 	runCommand(2, "current event is 1", "event start --after 5")
 	runCommand(0, "Event 2 is counting", "event start Friday --after 1")
@@ -46,6 +65,7 @@ func TestContestOutlivesAMachineAndItsEvent(t *testing.T) {
 	})
 	runCommand(0, "=Encore", "contest list --event 1")
 	runCommand(2, "no contest", "contest show")
+	runCommand(0, `"end_frame"`, "contest open --duration 30s --json")
 
 	sumColumn := func(arguments string, column int) (sum uint64) {
 		rows, err := csv.NewReader(strings.NewReader(runCommand(0, "shakes", arguments))).ReadAll()
