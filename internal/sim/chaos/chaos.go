@@ -1,7 +1,7 @@
 // Package chaos draws random, overlapping faults for a scenario, and judges the recovery from them.
 //
-// A draw is a function of the seed and the base scenario. Every fault ends before a quiet period at the
-// end of the show, in which the cluster must recover unaided. Faults that destroy data hit only one
+// A draw is a function of the seed and the base scenario. Every fault is drawn to end before a quiet
+// period at the end of the show, in which the cluster must recover unaided. Faults that destroy data hit only one
 // machine in a run, because no system keeps what a majority of its disks has lost.
 package chaos
 
@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// quietPeriod is the end of the show, in which no fault is active.
+	// quietPeriod is the end of the show, for which no fault is drawn. One that waits for a leader can still reach it.
 	quietPeriod = 15 * time.Second
 	// MinDuration is the shortest show that has room for faults.
 	MinDuration = quietPeriod + 5*time.Second
