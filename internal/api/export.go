@@ -48,7 +48,7 @@ func (o totalsOperations) addExportOperation() {
 // checkSections refuses a section in which no band can be. An earlier event may have had any.
 func (s *Server) checkSections(event uint32, sections []string) error {
 	loaded := s.machine.LoadedVenue.Get()
-	if loaded == nil || event != s.machine.Event.Get().Number {
+	if loaded == nil || event != s.machine.GetNewestEvent() {
 		return nil
 	}
 	for _, section := range sections {

@@ -111,7 +111,7 @@ func (o *surveyor) takeSurvey(ctx context.Context) error {
 	var table *seating.Table
 	o.seating.ReadTable(func(current *seating.Table) { table = current.Clone() })
 	builder := newSurveyBuilder(table, o.lastSurvey.Load(), radio.GetFrameAt(reading.Time.Add(-silentIntervalCount*interval)))
-	err := o.reader.ExportBands(ctx, view.Event, nil, func(bands []totals.Band) error {
+	err := o.reader.ExportBands(ctx, o.machine.GetNewestEvent(), nil, func(bands []totals.Band) error {
 		for index := range bands {
 			builder.addBand(&bands[index])
 		}

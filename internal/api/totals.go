@@ -63,12 +63,12 @@ func (s *Server) AddTotalsOperations(reader TotalsReader) {
 
 // resolveEvent replaces [client.CurrentEvent] with its number, and refuses an event that has not started.
 func (s *Server) resolveEvent(ctx context.Context, event uint32) (uint32, error) {
-	if event > s.machine.Event.Get().Number { // Another hub may just have acknowledged its start.
+	if event > s.machine.GetNewestEvent() { // Another hub may just have acknowledged its start.
 		if err := s.machine.ReadBarrier(ctx); err != nil {
 			return 0, err
 		}
 	}
-	current := s.machine.Event.Get().Number
+	current := s.machine.GetNewestEvent()
 	if event > current {
 		return 0, huma.Error404NotFound(fmt.Sprintf("event %d does not exist; the current event is %d", event, current))
 	}

@@ -202,3 +202,27 @@ func TestShardLeadersSpreadAfterAnyLoss(t *testing.T) {
 		}
 	}
 }
+
+func TestLaggingHubLearnsEventFromAggregator(t *testing.T) {
+	cluster := transporttest.NewCluster(t, 3, 1)
+	var machines []*control.Machine
+	for _, hub := range cluster.Hubs[:2] { // Each has a log of its own, as if they were cut off from each other.
+		env := cluster.NewEnvironment(hub.Name)
+		endpoint, _ := transporttest.StartEndpoint(t, env)
+		machines = append(machines, new(controltest.Log).NewMachine(env, endpoint))
+	}
+	env := cluster.NewEnvironment("aggregator/0")
+	endpoint, _ := transporttest.StartEndpoint(t, env)
+	var worker sync.WaitGroup
+	t.Cleanup(worker.Wait)
+	worker.Go(func() {
+		_ = control.NewFollower(env, endpoint).Run(t.Context(), func() control.Status { return control.Status{} })
+	})
+	if _, err := machines[0].StartEvent(t.Context(), "", control.EventRequest{}); err != nil {
+		t.Fatal(err)
+	}
+	waitUntil(t, "hub/1 hears of event 2", func() bool { return machines[1].GetNewestEvent() == 2 })
+	if applied := machines[1].Event.Get().Number; applied != 1 {
+		t.Errorf("hub/1 has applied event %d, expected 1", applied)
+	}
+}

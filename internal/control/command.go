@@ -32,6 +32,8 @@ type Command[C, R any] struct {
 // It may read other sections. If it returns an error, the state is unchanged and Submit returns a [RejectionError].
 func NewCommand[S, C, R any](s *Section[S], kind string, apply func(S, C, Meta) (S, R, error)) *Command[C, R] {
 	kind = s.name + "/" + kind
+	s.machine.mutex.Lock()
+	defer s.machine.mutex.Unlock()
 	if s.machine.commands[kind] != nil {
 		panic(fmt.Sprintf("control: command %q is registered twice", kind))
 	}

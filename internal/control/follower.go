@@ -36,6 +36,9 @@ type Follower struct {
 	status       *Value[*statusMessage]
 	metricsDueAt time.Time
 
+	// observeEvent is told the event of each view. It may be nil.
+	observeEvent func(uint32)
+
 	viewMutex sync.Mutex // Serialises the writers of view.
 	view      *Value[*View]
 }
@@ -54,7 +57,7 @@ func NewFollower(env *platform.Environment, endpoint *transport.Endpoint) *Follo
 // NewFollower returns the follower of this hub, which shares its evacuation state.
 func (m *Machine) NewFollower() *Follower {
 	f := NewFollower(m.env, m.endpoint)
-	f.Evacuation = m.Evacuation
+	f.Evacuation, f.observeEvent = m.Evacuation, m.observeEvent
 	return f
 }
 
@@ -105,7 +108,10 @@ func (f *Follower) Run(ctx context.Context, getStatus func() Status) error {
 }
 
 func (f *Follower) publishStatus(status Status) error {
-	encodedStatus, err := json.Marshal(status)
+	encodedStatus, err := json.Marshal(struct {
+		Status
+		Event uint32 `json:"event"`
+	}{status, f.GetView().Event})
 	if err != nil {
 		return err
 	}
@@ -168,6 +174,9 @@ func (f *Follower) mergeView(payload []byte) error {
 	view := &View{}
 	if err := json.Unmarshal(payload, view); err != nil {
 		return fmt.Errorf("decode view: %w", err)
+	}
+	if f.observeEvent != nil {
+		f.observeEvent(view.Event)
 	}
 	f.viewMutex.Lock()
 	defer f.viewMutex.Unlock()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"sync"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -41,8 +42,8 @@ type Machine struct {
 
 	env       *platform.Environment
 	endpoint  *transport.Endpoint
-	log       Log
-	readClock func() (radio.VenueTime, uint32)
+	log       *Value[Log]
+	readClock *Value[func() (radio.VenueTime, uint32)]
 	sections  map[string]section
 	commands  map[string]func(json.RawMessage, Meta) (json.RawMessage, error)
 
@@ -51,6 +52,7 @@ type Machine struct {
 	venueCommands
 	setMode            *Command[radio.Mode, struct{}]
 	markBindingsSynced *Command[uint64, struct{}]
+	observedEvent      atomic.Uint32
 	storedEvacuation   *Value[Evacuation]
 	leader             *Value[config.Name]
 	loadedVenue        *Value[*LoadedVenue]
@@ -71,7 +73,8 @@ func NewMachine(env *platform.Environment, endpoint *transport.Endpoint) *Machin
 		storedEvacuation: NewValue(Evacuation{}),
 		env:              env,
 		endpoint:         endpoint,
-		readClock:        func() (radio.VenueTime, uint32) { return 0, 0 },
+		log:              NewValue[Log](nil),
+		readClock:        NewValue(func() (radio.VenueTime, uint32) { return 0, 0 }),
 		sections:         map[string]section{},
 		commands:         map[string]func(json.RawMessage, Meta) (json.RawMessage, error){},
 		leader:           NewValue[config.Name](""),
@@ -98,11 +101,11 @@ func NewMachine(env *platform.Environment, endpoint *transport.Endpoint) *Machin
 }
 
 // SetLog sets the log. Call it before the endpoint serves.
-func (m *Machine) SetLog(log Log) { m.log = log }
+func (m *Machine) SetLog(log Log) { m.log.Set(log) }
 
 // SetClock sets the source of [Meta.ReceivedAt] and [Meta.Epoch]. Call it before the endpoint serves.
 // While the clock is not synchronised, read must return epoch 0.
-func (m *Machine) SetClock(read func() (time radio.VenueTime, epoch uint32)) { m.readClock = read }
+func (m *Machine) SetClock(read func() (time radio.VenueTime, epoch uint32)) { m.readClock.Set(read) }
 
 // SetLeader records a change of the log's leader, which is "" while none is known. Calls must not overlap.
 func (m *Machine) SetLeader(leader config.Name) {
@@ -118,14 +121,14 @@ func (m *Machine) GetLeader() config.Name { return m.leader.Get() }
 func (m *Machine) IsLeader() bool { return m.GetLeader() == m.env.Config.Name }
 
 // IsCaughtUp reports whether this hub has recovered since it started. Until then its sections may be arbitrarily old.
-func (m *Machine) IsCaughtUp() bool { return m.log.IsCaughtUp() && m.failure.Get() == nil }
+func (m *Machine) IsCaughtUp() bool { return m.log.Get().IsCaughtUp() && m.failure.Get() == nil }
 
 // GetAppliedIndex returns the log index of the last applied command.
 func (m *Machine) GetAppliedIndex() uint64 { return m.appliedIndex.Get() }
 
 // ReadBarrier returns once the sections reflect every command that was acknowledged, by any hub, before the call.
 func (m *Machine) ReadBarrier(ctx context.Context) error {
-	if err := m.log.ReadBarrier(ctx); err != nil {
+	if err := m.log.Get().ReadBarrier(ctx); err != nil {
 		return err
 	}
 	return m.failure.Get()

@@ -31,6 +31,8 @@ type NodeStatus struct {
 	Problems  []string        `json:"problems"`
 	LedShards []int           `json:"led_shards"`
 	Details   json.RawMessage `json:"details"`
+	// Event is the event in the node's view.
+	Event uint32 `json:"event"`
 	// Evacuation is the state that the node held.
 	Evacuation Evacuation `json:"evacuation"`
 }
@@ -120,6 +122,9 @@ func (n *Nodes) receiveStatuses(conn *transport.Conn) error {
 			record := nodeRecord{receivedAt: n.machine.env.Clock.Now(), status: NodeStatus{Evacuation: evacuation}, metrics: metrics}
 			if err := json.Unmarshal(payload, &record.status); err != nil {
 				return fmt.Errorf("decode status: %w", err)
+			}
+			if conn.Peer().Role() != config.RoleGateway {
+				n.machine.observeEvent(record.status.Event)
 			}
 			n.mutex.Lock()
 			n.records[conn.Peer()] = record

@@ -95,16 +95,16 @@ func (m *Machine) sendProposal(ctx context.Context, leader config.Name, e entry,
 
 // handleProposal runs on the leader. It stamps e with the venue time and appends it to the log.
 func (m *Machine) handleProposal(ctx context.Context, _ config.Name, e entry) (struct{}, error) {
-	if err := m.checkEntry(e); err != nil {
-		return struct{}{}, err
-	}
 	if recorded, _ := m.findOutcome(e); recorded != nil {
 		return struct{}{}, nil
 	}
-	e.ReceivedAt, e.Epoch = m.readClock()
+	if err := m.checkEntry(e); err != nil {
+		return struct{}{}, err
+	}
+	e.ReceivedAt, e.Epoch = m.readClock.Get()()
 	data, err := json.Marshal(e)
 	if err == nil {
-		_, err = m.log.Propose(ctx, data)
+		_, err = m.log.Get().Propose(ctx, data)
 	}
 	return struct{}{}, err
 }

@@ -37,3 +37,13 @@ func (m *Machine) GetView() *View {
 		Mode:           mode.Mode,
 	}
 }
+
+// GetNewestEvent returns the number of the newest event that this hub has applied, or that another hub or an aggregator
+// has named. It stays current on a hub that cannot follow the log, for as long as that hub can read the shards.
+func (m *Machine) GetNewestEvent() uint32 { return max(m.Event.Get().Number, m.observedEvent.Load()) }
+
+func (m *Machine) observeEvent(number uint32) {
+	for known := m.observedEvent.Load(); number > known && !m.observedEvent.CompareAndSwap(known, number); {
+		known = m.observedEvent.Load()
+	}
+}

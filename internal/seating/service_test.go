@@ -67,7 +67,7 @@ func setVenue(t *testing.T, s *Service, seats string) {
 
 func expectSeats(t *testing.T, s *Service, expected ...uint32) (bindings map[uint32]Binding) {
 	t.Helper()
-	if err := s.WaitForTable(t.Context()); err != nil {
+	if err := errors.Join(s.machine.ReadBarrier(t.Context()), s.WaitForTable(t.Context())); err != nil {
 		t.Fatal(err)
 	}
 	s.ReadTable(func(table *Table) {

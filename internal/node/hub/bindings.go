@@ -34,7 +34,7 @@ func addBindingsService(n *node) error {
 
 // readAddressVersions implements [seating.VersionReader].
 func (n *node) readAddressVersions(ctx context.Context, bandIDs []uint32) (map[uint32]uint8, error) {
-	bands, err := n.totals.ReadBands(ctx, n.machine.Event.Get().Number, bandIDs)
+	bands, err := n.totals.ReadBands(ctx, n.machine.GetNewestEvent(), bandIDs)
 	versions := make(map[uint32]uint8, len(bands))
 	for _, band := range bands {
 		versions[band.BandID] = band.AddressVersion
