@@ -45,4 +45,20 @@ The command line converts on the client, and the hub then decodes every frame on
 At the simulated arena, with video, a GIF and a burst of cues, a hub killed and returned with an empty disk and then the leader killed, one 24 s run had no wrong colour,
 no packet missing at a gateway, and a worst section-second of 99.993%. The largest hub used 185 MiB.
 
+## Memory
+
+The target for a hub is 150 MiB, and one without media takes 62. I blamed the library itself, but an 18 MiB clip cost over 80 MiB. There were three causes: the API
+read a video into a doubling buffer and then copied it, the transfer's garbage set the next heap limit, and the collector allows as much garbage as there is live
+data, clips included. Video now streams to ffmpeg's temporary file, a large clip is followed by one collection, and the collector's percentage leaves clips out.
+
+`serinth demo` at the arena, uploading 92 MiB of video that converts to 18 MiB and playing it for 15 s, in MiB for the largest hub. The changes were not measured separately.
+
+| Upload | Peak before | Peak after | At the end, before | At the end, after |
+|---|---|---|---|---|
+| API | 440 | 126, 130 | 151 | 112, 110 |
+| Command line | 276 | 123, 133 | 136 | 104, 113 |
+
+A library still costs its own size, so one of over about 40 MiB passes the target. Reading frames from disk would lift that, at the price of a frame that waits
+for a disk and of a checksum for each frame. Mapping clips outside the heap would need manual lifetimes for every slice of one. Neither was built.
+
 The FSEQ tests use a writer of our own, from the format's description. No file from xLights itself was available.

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -55,9 +56,13 @@ func convertMediaFile(cmd *cobra.Command, name, path string, seatCount int) (*me
 	if err := show.ValidateMediaName(name); err != nil {
 		return nil, exitError{exitCodeBadInput, err}
 	}
-	file, err := readLimitedFile(path, media.MaxFileSize)
+	file, err := os.Open(path)
 	if err != nil {
 		return nil, exitError{exitCodeBadInput, err}
+	}
+	defer file.Close()
+	if info, err := file.Stat(); err == nil && info.Size() > media.MaxFileSize {
+		return nil, exitError{exitCodeBadInput, fmt.Errorf("%s has %d bytes, expected at most %d", path, info.Size(), media.MaxFileSize)}
 	}
 	bar := newProgressBar(cmd.ErrOrStderr())
 	defer bar.clear()

@@ -1,9 +1,12 @@
 package api
 
 import (
-	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"io"
+	"net/http"
+	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -13,6 +16,16 @@ import (
 
 // maxMediaBodySize exceeds media.MaxClipSize, so a client can convert a larger file itself and upload the clip.
 const maxMediaBodySize = 256 << 20
+
+// MediaBody is embedded in the input of an upload. Unlike huma's RawBody, it leaves the file unread.
+type MediaBody struct{ file io.Reader }
+
+// Resolve implements [huma.Resolver].
+func (b *MediaBody) Resolve(ctx huma.Context) []error {
+	b.file = http.MaxBytesReader(nil, io.NopCloser(ctx.BodyReader()), maxMediaBodySize)
+	_ = ctx.SetReadDeadline(time.Now().Add(classLimits[ClassBulk].timeout)) // A closed connection fails at the next read.
+	return nil
+}
 
 // AddMediaOperations adds the media library.
 func (s *Server) AddMediaOperations(playback *show.Playback, store *mediastore.Store) {
@@ -27,13 +40,20 @@ func (s *Server) AddMediaOperations(playback *show.Playback, store *mediastore.S
 		Class: ClassBulk, MaxBodySize: maxMediaBodySize,
 	}, func(ctx context.Context, input *struct {
 		Idempotent
-		Name    string `path:"name"`
-		RawBody []byte `contentType:"application/octet-stream"`
+		MediaBody
+		Name string `path:"name"`
 	}) (*Response[show.MediaItem], error) {
-		// huma reuses RawBody after the request, and a clip retains its bytes.
-		item, err := store.AddFile(ctx, input.IdempotencyKey, input.Name, bytes.Clone(input.RawBody))
+		item, err := store.AddFile(ctx, input.IdempotencyKey, input.Name, input.file)
+		// A client may not read a refusal before it has sent the whole file.
+		_, readErr := io.Copy(io.Discard, input.file)
+		if _, isTooLarge := errors.AsType[*http.MaxBytesError](readErr); isTooLarge {
+			return nil, huma.NewError(http.StatusRequestEntityTooLarge, fmt.Sprintf("request body exceeds the limit of %d bytes", maxMediaBodySize))
+		}
 		return NewResponse(item), err
 	})
+	s.api.OpenAPI().Paths["/v1/media/{name}"].Put.RequestBody = &huma.RequestBody{
+		Required: true, Content: map[string]*huma.MediaType{binaryType: {Schema: &huma.Schema{Type: huma.TypeString, Format: "binary"}}},
+	}
 
 	Register(s, Operation{
 		Route: "GET /v1/media/{name}", ID: "getMedia", Summary: "Download the converted clip, which any cluster accepts as an upload",

@@ -1,16 +1,22 @@
 package media
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"image"
+	"io"
 	"math"
+	"net/http"
 )
 
 // MaxFileSize is the largest file that Convert accepts.
 const MaxFileSize = 1 << 30
+
+// signatureSize covers the longest signature of a supported format, which is WebP's.
+const signatureSize = 16
 
 // A raster needs about one pixel for each seat. More would alias, because a seat shows one pixel, and
 // would cost decoding time in every frame: about 20 ns a pixel for video.
@@ -35,22 +41,39 @@ type conversion struct {
 }
 
 // Convert returns the clip of a PNG, JPEG, WebP, BMP, GIF, FSEQ or video file, recognised by its
-// content. Video needs ffmpeg. A file that is already a clip is verified and retained.
-func Convert(ctx context.Context, file []byte, options Options) (*Clip, error) {
+// content. Video needs ffmpeg, and is never held in memory. A file that is already a clip is verified.
+func Convert(ctx context.Context, file io.Reader, options Options) (*Clip, error) {
 	c := conversion{options, ctx}
-	switch _, format, err := image.DecodeConfig(bytes.NewReader(file)); {
-	case len(file) == 0 || len(file) > MaxFileSize:
-		return nil, fmt.Errorf("the file has %d bytes, expected 1 to %d", len(file), MaxFileSize)
-	case bytes.HasPrefix(file, []byte(clipMagic)):
-		return c.verifyClip(file)
-	case bytes.HasPrefix(file, []byte("PSEQ")), bytes.HasPrefix(file, []byte("FSEQ")):
-		return c.convertSequence(file)
-	case errors.Is(err, image.ErrFormat):
-		return c.convertVideo(file)
-	case format == "gif":
-		return c.convertAnimation(file)
+	input := bufio.NewReader(http.MaxBytesReader(nil, io.NopCloser(file), MaxFileSize))
+	signature, err := input.Peek(signatureSize)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, describeReadError(err)
 	}
-	return c.convertImage(file)
+	convert := c.convertImage
+	switch _, format, err := image.DecodeConfig(bytes.NewReader(signature)); {
+	case len(signature) == 0:
+		return nil, fmt.Errorf("the file has 0 bytes, expected 1 to %d", MaxFileSize)
+	case bytes.HasPrefix(signature, []byte(clipMagic)):
+		convert = c.verifyClip
+	case bytes.HasPrefix(signature, []byte("PSEQ")), bytes.HasPrefix(signature, []byte("FSEQ")):
+		convert = c.convertSequence
+	case errors.Is(err, image.ErrFormat):
+		return c.convertVideo(input)
+	case format == "gif":
+		convert = c.convertAnimation
+	}
+	data, err := io.ReadAll(input)
+	if err != nil {
+		return nil, describeReadError(err)
+	}
+	return convert(data)
+}
+
+func describeReadError(err error) error {
+	if tooLarge, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return fmt.Errorf("the file exceeds the limit of %d MiB", tooLarge.Limit>>20)
+	}
+	return fmt.Errorf("read the file: %w", err)
 }
 
 // advance reports progress, and returns an error once the conversion is cancelled.

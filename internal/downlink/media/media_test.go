@@ -20,7 +20,7 @@ import (
 
 func convertFile(t testing.TB, file []byte) *Clip {
 	t.Helper()
-	clip, err := Convert(t.Context(), file, Options{SeatCount: 62_000})
+	clip, err := Convert(t.Context(), bytes.NewReader(file), Options{SeatCount: 62_000})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -38,7 +38,7 @@ func decodeFrame(t testing.TB, clip *Clip, index int) []byte {
 
 func expectRefusal(t *testing.T, file []byte, expected string) {
 	t.Helper()
-	if _, err := Convert(t.Context(), file, Options{}); err == nil || !strings.Contains(err.Error(), expected) {
+	if _, err := Convert(t.Context(), bytes.NewReader(file), Options{}); err == nil || !strings.Contains(err.Error(), expected) {
 		t.Errorf("error = %v, expected %q", err, expected)
 	}
 }
@@ -132,7 +132,7 @@ func TestOversizedAndDamagedFilesAreRefused(t *testing.T) {
 
 func TestCancelledConversionStops(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
-	if _, err := Convert(ctx, newTestGIF(t), Options{ReportProgress: func(float64) { cancel() }}); !errors.Is(err, context.Canceled) {
+	if _, err := Convert(ctx, bytes.NewReader(newTestGIF(t)), Options{ReportProgress: func(float64) { cancel() }}); !errors.Is(err, context.Canceled) {
 		t.Errorf("error = %v", err)
 	}
 }
@@ -188,7 +188,7 @@ func FuzzConvert(f *testing.F) {
 	f.Fuzz(func(t *testing.T, file []byte) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		if clip, err := Convert(ctx, file, Options{}); err == nil {
+		if clip, err := Convert(ctx, bytes.NewReader(file), Options{}); err == nil {
 			decodeFrame(t, clip, clip.FindFrame(1000, 30, true))
 		}
 	})

@@ -37,7 +37,7 @@ var (
 	outputSizePattern = regexp.MustCompile(`Video: rawvideo .* (\d+x\d+)`)
 )
 
-func (c conversion) convertVideo(file []byte) (*Clip, error) {
+func (c conversion) convertVideo(file io.Reader) (*Clip, error) {
 	if _, err := exec.LookPath("ffmpeg"); err != nil {
 		return nil, ErrNoFFmpeg
 	}
@@ -47,9 +47,9 @@ func (c conversion) convertVideo(file []byte) (*Clip, error) {
 		return nil, err
 	}
 	defer os.Remove(input.Name()) //nolint:errcheck // A leftover temporary file is harmless.
-	_, err = input.Write(file)
+	_, err = io.Copy(input, file)
 	if err := errors.Join(err, input.Close()); err != nil {
-		return nil, err
+		return nil, describeReadError(err)
 	}
 	width, height, duration, err := c.probeVideo(input.Name())
 	if err != nil {

@@ -3,6 +3,7 @@ package mediastore
 import (
 	"context"
 	"maps"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -21,6 +22,8 @@ const (
 	// syncInterval separates two comparisons with the library, which scan the whole timeline.
 	syncInterval = 250 * time.Millisecond
 	loadTimeout  = 2 * time.Minute
+	// largeClipSize is the size from which a clip is worth a collection of its own.
+	largeClipSize = 4 << 20
 )
 
 // Store is one hub's copy of the library. It is safe for concurrent use.
@@ -119,6 +122,7 @@ func (s *Store) syncClips(ctx context.Context, state show.State, hasFailed map[c
 	maps.DeleteFunc(s.clips, func(hash control.Hash, clip loadedClip) bool {
 		return !needed[hash] && s.env.Clock.Now()-clip.loadedAt > retention
 	})
+	s.tuneCollector()
 	return isSettled && len(s.clips) == len(needed)
 }
 
@@ -141,7 +145,20 @@ func (s *Store) loadClip(ctx context.Context, hash control.Hash) error {
 }
 
 func (s *Store) keepClip(hash control.Hash, clip *media.Clip) {
+	if len(clip.GetBytes()) >= largeClipSize {
+		debug.FreeOSMemory() // The copies of the transfer are garbage now, and would otherwise set the next heap limit.
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.clips[hash] = loadedClip{clip, s.env.Clock.Now()}
+	s.tuneCollector()
+}
+
+// tuneCollector requires the mutex.
+func (s *Store) tuneCollector() {
+	size := 0
+	for _, clip := range s.clips {
+		size += len(clip.GetBytes())
+	}
+	excludeFromHeapGrowth(size)
 }

@@ -3,6 +3,7 @@ package mediastore
 import (
 	"context"
 	"errors"
+	"io"
 	"sync"
 	"time"
 
@@ -29,7 +30,7 @@ type Upload struct {
 
 // AddFile converts file and adds it to the library under name. A file that cannot be converted gives
 // a [control.RejectionError].
-func (s *Store) AddFile(ctx context.Context, idempotencyKey, name string, file []byte) (show.MediaItem, error) {
+func (s *Store) AddFile(ctx context.Context, idempotencyKey, name string, file io.Reader) (show.MediaItem, error) {
 	if err := show.ValidateMediaName(name); err != nil {
 		return show.MediaItem{}, control.Reject(err)
 	}
@@ -60,7 +61,7 @@ func (s *Store) setProgress(upload *Upload, stage string, progress float64) {
 	upload.Stage, upload.Progress, s.uploads[upload] = stage, progress, struct{}{}
 }
 
-func (s *Store) convertFile(ctx context.Context, upload *Upload, file []byte) (*media.Clip, error) {
+func (s *Store) convertFile(ctx context.Context, upload *Upload, file io.Reader) (*media.Clip, error) {
 	select {
 	case s.conversionSlot <- struct{}{}:
 		defer func() { <-s.conversionSlot }()

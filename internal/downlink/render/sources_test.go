@@ -42,7 +42,7 @@ func TestMediaIsSentOnlyOnceLoaded(t *testing.T) {
 	var file bytes.Buffer
 	err := png.Encode(&file, &image.Gray{Pix: []byte{0x11, 0x22}, Stride: 2, Rect: image.Rect(0, 0, 2, 1)})
 	if err == nil {
-		sources.clip, err = media.Convert(t.Context(), file.Bytes(), media.Options{})
+		sources.clip, err = media.Convert(t.Context(), &file, media.Options{})
 	}
 	if err != nil {
 		t.Fatal(err)
@@ -107,7 +107,7 @@ func TestFineRandomPatternsAreNotFlashes(t *testing.T) {
 		value := byte(mixBits(pixel*goldenGamma) % 2 * 255)
 		file = append(file, value, value, value)
 	}
-	clip, err := media.Convert(t.Context(), file, media.Options{})
+	clip, err := media.Convert(t.Context(), bytes.NewReader(file), media.Options{})
 	if err != nil {
 		t.Fatal(err)
 	}
