@@ -24,7 +24,8 @@ func (r *replica) applyMembershipChange(entry *pb.Entry) {
 	change := decodeMembershipChange(entry)
 	state := r.getRaw().ApplyConfChange(change)
 	r.log.membership = Membership{Voters: state.GetVoters(), Learners: state.GetLearners(), Version: change.GetId()}
-	r.snapshots.isDue = true // A new member accepts only a snapshot that lists it.
+	r.durability.isDirty = true // Store the commit index, so that the next start does not wait for a removed voter.
+	r.snapshots.isDue = true    // A new member accepts only a snapshot that lists it.
 }
 
 // findPendingChanges returns the index of the last unapplied membership change, and the voters that such changes add.
