@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/serinth-live/serinth/internal/config"
@@ -32,8 +33,8 @@ type Blobs struct {
 
 func newBlobs(m *Machine) *Blobs {
 	b := &Blobs{machine: m, files: &blobFiles{env: m.env, lastUsedAt: map[string]time.Duration{}}}
-	m.endpoint.HandleHTTP("PUT /blobs/{hash}", hubRoles, newBlobHandler(func(w http.ResponseWriter, r *http.Request, hash Hash) error {
-		data, err := readBlob(http.MaxBytesReader(w, r.Body, MaxBlobSize), hash)
+	m.endpoint.HandleHTTP("PUT /blobs/{hash}", hubRoles, newBlobHandler(func(_ http.ResponseWriter, r *http.Request, hash Hash) error {
+		data, err := readBlob(r.Body, r.ContentLength, hash)
 		if err != nil {
 			return err
 		}
@@ -42,6 +43,7 @@ func newBlobs(m *Machine) *Blobs {
 	m.endpoint.HandleHTTP("GET /blobs/{hash}", hubRoles, newBlobHandler(func(w http.ResponseWriter, _ *http.Request, hash Hash) error {
 		data, err := b.files.read(hash)
 		if err == nil {
+			w.Header().Set("Content-Length", strconv.Itoa(len(data)))
 			_, _ = w.Write(data) // The receiver verifies the hash.
 		}
 		return err
@@ -60,9 +62,12 @@ func newBlobHandler(handle func(http.ResponseWriter, *http.Request, Hash) error)
 	}
 }
 
-func readBlob(reader io.Reader, hash Hash) ([]byte, error) {
-	data, err := io.ReadAll(io.LimitReader(reader, MaxBlobSize))
-	if err != nil {
+func readBlob(reader io.Reader, size int64, hash Hash) ([]byte, error) {
+	if size < 0 || size > MaxBlobSize {
+		return nil, fmt.Errorf("content length is %d, expected 0 to %d", size, MaxBlobSize)
+	}
+	data := make([]byte, size)
+	if _, err := io.ReadFull(reader, data); err != nil {
 		return nil, err
 	}
 	return data, hash.verify(data)
@@ -100,10 +105,10 @@ func (b *Blobs) storeOnHub(ctx context.Context, hub config.Member, hash Hash, da
 	if hub.Name == b.machine.env.Config.Name {
 		return b.files.write(hash, data)
 	}
-	return b.transferBlob(ctx, hub, http.MethodPut, hash, data, func(io.Reader) error { return nil })
+	return b.transferBlob(ctx, hub, http.MethodPut, hash, data, func(*http.Response) error { return nil })
 }
 
-func (b *Blobs) transferBlob(ctx context.Context, hub config.Member, method string, hash Hash, body []byte, readResponse func(io.Reader) error) error {
+func (b *Blobs) transferBlob(ctx context.Context, hub config.Member, method string, hash Hash, body []byte, readResponse func(*http.Response) error) error {
 	ctx, cancel := context.WithTimeout(ctx, blobTransferTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, method, "/blobs/"+hash.String(), bytes.NewReader(body))
@@ -115,7 +120,7 @@ func (b *Blobs) transferBlob(ctx context.Context, hub config.Member, method stri
 		return err
 	}
 	defer response.Body.Close()
-	return readResponse(response.Body)
+	return readResponse(response)
 }
 
 // Get returns the verified content of a blob, from this hub's disk or else from another hub.
@@ -131,8 +136,8 @@ func (b *Blobs) fetchBlob(ctx context.Context, hash Hash) ([]byte, error) {
 		return hub.Name == b.machine.env.Config.Name
 	})
 	data, err := callFirstAvailable(ctx, others, func(ctx context.Context, hub config.Member) (data []byte, err error) {
-		err = b.transferBlob(ctx, hub, http.MethodGet, hash, nil, func(body io.Reader) error {
-			data, err = readBlob(body, hash)
+		err = b.transferBlob(ctx, hub, http.MethodGet, hash, nil, func(response *http.Response) error {
+			data, err = readBlob(response.Body, response.ContentLength, hash)
 			return err
 		})
 		return data, err

@@ -81,7 +81,7 @@ func newNode(env *platform.Environment) (*node, error) {
 		machine:       machine,
 		clock:         clock,
 		playback:      show.NewPlayback(machine),
-		totals:        totals.NewClient(endpoint, machine.GetView),
+		totals:        totals.NewClient(endpoint, func() *control.View { return getReadView(machine) }),
 		seating:       seating.NewService(machine, env.Logger),
 		statusSources: map[string]statusSource{},
 	}
@@ -110,6 +110,13 @@ func newNode(env *platform.Environment) (*node, error) {
 		}
 	}
 	return n, nil
+}
+
+// getReadView returns the view for reading the shards, whose event is current even if this hub's log is behind.
+func getReadView(machine *control.Machine) *control.View {
+	view := machine.GetView()
+	view.Event = machine.GetNewestEvent()
+	return view
 }
 
 // runWorkers runs every worker until ctx ends or one fails.
