@@ -47,6 +47,7 @@ var checks = map[string]func(history, *result){
 	"frames":             checkFrames,
 	"media":              checkMedia,
 	"bindings":           checkBindings,
+	"current_event":      checkCurrentEvent,
 	"events":             checkEvents,
 	"contests":           checkContests,
 	"counters_monotonic": checkCountersMonotonic,

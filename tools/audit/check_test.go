@@ -115,7 +115,7 @@ func TestEveryCheckDetectsAViolation(t *testing.T) {
 		{"contests", "contest", "|201|", "|409|"},
 		{"contests", "second standing", `"shakes":3`, `"shakes":4`},
 		{"counters_monotonic", "second totals", `"reports":5`, `"reports":3`},
-		{"counters_monotonic", "totals", `"event":2`, `"event":1`},
+		{"current_event", "totals", `"event":2`, `"event":1`},
 		{"counters_monotonic", "stream", `"reports":7`, `"reports":5`},
 		{"counters_monotonic", "second export", "0,6,true", "0,4,true"},
 		{"totals_consistent", "totals", `[{"reports":4}]`, `[{"reports":3}]`},

@@ -220,7 +220,7 @@ func restartNode(n *node) error {
 	}
 	defer logFile.Close()
 	command := exec.Command(n.Command[0], n.Command[1:]...)
-	command.Stderr, command.SysProcAttr = logFile, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	command.Stderr, command.SysProcAttr = logFile, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	if err := command.Start(); err != nil {
 		return err
 	}
