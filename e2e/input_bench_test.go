@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -18,6 +19,7 @@ import (
 	"github.com/serinth-live/serinth/client"
 	"github.com/serinth-live/serinth/internal/downlink/input/protocol"
 	"github.com/serinth-live/serinth/internal/downlink/input/protocol/protocoltest"
+	"github.com/serinth-live/serinth/internal/downlink/transmit"
 	"github.com/serinth-live/serinth/internal/sim/crowd"
 	"github.com/serinth-live/serinth/internal/sim/scenario"
 	"github.com/serinth-live/serinth/internal/sim/simtest"
@@ -96,6 +98,7 @@ func measureLiveInput(b *testing.B, event scenario.Event) {
 	var worker sync.WaitGroup
 	worker.Go(func() { source.run(ctx) })
 	time.Sleep(2 * time.Second)
+	missingBefore := readMissingPacketCounts(b, cluster)
 	if event.Targets != nil {
 		time.AfterFunc(4*time.Second, func() {
 			if _, err := cluster.Inject(ctx, event); err != nil {
@@ -106,6 +109,11 @@ func measureLiveInput(b *testing.B, event scenario.Event) {
 	const duration = 15 * time.Second
 	worker.Go(func() { b.ReportMetric(findLongestStill(ctx, cluster).Seconds()*1000, "longest-still-ms") })
 	latencies := watchOutput(b, cluster, source, duration)
+	var maxMissingCount uint64
+	for gateway, count := range readMissingPacketCounts(b, cluster) {
+		maxMissingCount = max(maxMissingCount, count-missingBefore[gateway])
+	}
+	b.ReportMetric(float64(maxMissingCount), "worst-gateway-missing-packets") // A frame has about 50.
 	stopSource()
 	worker.Wait()
 	time.Sleep(time.Second) // The hubs' status is up to 250 ms old.
@@ -120,6 +128,25 @@ func measureLiveInput(b *testing.B, event scenario.Event) {
 	for _, percentile := range []int{0, 50, 99, 100} {
 		b.ReportMetric(latencies[(len(latencies)-1)*percentile/100].Seconds()*1000, fmt.Sprintf("p%d-ms", percentile))
 	}
+}
+
+// readMissingPacketCounts returns, for each gateway, the tile packets that its feeds have not delivered in time.
+func readMissingPacketCounts(b *testing.B, cluster *simtest.Cluster) map[string]uint64 {
+	status, err := cluster.API.GetCluster(b.Context())
+	if err != nil {
+		b.Fatal(err)
+	}
+	counts := map[string]uint64{}
+	for _, node := range status.Nodes {
+		var counters transmit.Counters
+		if json.Unmarshal(node.Details, &counters) == nil && counters.SentTilePackets > 0 {
+			counts[node.Name] = counters.MissingTilePackets
+		}
+	}
+	if len(counts) == 0 {
+		b.Fatal("no gateway reports sent_tile_packets")
+	}
+	return counts
 }
 
 // findLongestStill returns the longest time for which most bands showed one source frame, until ctx ends.
