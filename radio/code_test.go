@@ -93,8 +93,8 @@ func TestGroupEncodesTilesLikeAppendTile(t *testing.T) {
 		color := rapid.Map(rapid.Uint16Max(rapid.Uint16().Draw(t, "maximum")), func(value uint16) Color { return Color(value) })
 		colors := rapid.SliceOfN(color, 1, MaxTileSeats).Draw(t, "colors")
 		group, expected := newGroup([][]Color{colors}), AppendTile(nil, testKey, TileHeader{}, colors)
-		if actual := group.AppendPacket(nil, testKey, TileHeader{}); !bytes.Equal(actual, expected) || group.GetPacketSize(0) != len(expected) {
-			t.Fatalf("packet is %x with size %d, expected %x", actual, group.GetPacketSize(0), expected)
+		if actual := group.AppendCompressedTile(nil, testKey, TileHeader{}); !bytes.Equal(actual, expected) {
+			t.Fatalf("packet is %x, expected %x", actual, expected)
 		}
 	})
 }

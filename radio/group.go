@@ -13,9 +13,8 @@ const symbolSize = (2*MaxTileSeats + 31) / 32 * 32
 // Group holds one frame of the tiles that share parity symbols, and encodes any of their packets.
 // It contains no pointers, so that many are cheap to cache.
 type Group struct {
-	seatCounts, packetSizes [MaxGroupSize]uint8
-	isCompressible          [MaxGroupSize]bool
-	// symbols holds each tile's raw colours, padded with its first colour, which keeps a solid group solid.
+	seatCounts [MaxGroupSize]uint8
+	// symbols holds each tile's raw colours, padded with its first colour.
 	symbols [MaxGroupSize][symbolSize]byte
 }
 
@@ -30,30 +29,31 @@ func (g *Group) SetTile(position uint8, rgb []byte) {
 	for index := 2 * seatCount; index < symbolSize; index += 2 {
 		symbol[index], symbol[index+1] = symbol[0], symbol[1]
 	}
-	var table palette
-	kind, payloadSize := table.chooseEncoding(symbol[:2*seatCount])
-	g.seatCounts[position], g.packetSizes[position] = uint8(seatCount), uint8(TileOverhead+payloadSize)
-	g.isCompressible[position] = kind != KindTileRaw
+	g.seatCounts[position] = uint8(seatCount)
 }
 
-// GetPacketSize returns the size in bytes of the packet of the tile at position.
-func (g *Group) GetPacketSize(position uint8) int { return int(g.packetSizes[position]) }
-
-// AppendPacket appends the packet of header.Symbol. The first header.GetGroupSize() tiles must be set.
-// Parity is as long as the longest tile, and is compressed only if all tiles are.
+// AppendPacket appends the raw packet of header.Symbol. The first header.GetGroupSize() tiles must be set.
+// Parity is as long as the longest tile.
 func (g *Group) AppendPacket(dst []byte, key Key, header TileHeader) []byte {
 	groupSize, symbol := header.GetGroupSize(), header.Symbol
 	if symbol < groupSize {
-		return appendTilePacket(dst, key, header, g.symbols[symbol][:2*g.seatCounts[symbol]], g.isCompressible[symbol])
+		return appendTilePacket(dst, key, header, g.getTile(symbol), false)
 	}
 	var parity [symbolSize]byte
-	seatCount, isCompressible := uint8(0), true
+	seatCount := uint8(0)
 	for position := range groupSize {
 		reedsolomon.LowLevel{}.GalMulSliceXor(getCoefficient(symbol, position, groupSize), g.symbols[position][:], parity[:])
-		seatCount, isCompressible = max(seatCount, g.seatCounts[position]), isCompressible && g.isCompressible[position]
+		seatCount = max(seatCount, g.seatCounts[position])
 	}
-	return appendTilePacket(dst, key, header, parity[:2*seatCount], isCompressible)
+	return appendTilePacket(dst, key, header, parity[:2*seatCount], false)
 }
+
+// AppendCompressedTile appends the tile at position header.Symbol in its shortest encoding.
+func (g *Group) AppendCompressedTile(dst []byte, key Key, header TileHeader) []byte {
+	return appendTilePacket(dst, key, header, g.getTile(header.Symbol), true)
+}
+
+func (g *Group) getTile(position uint8) []byte { return g.symbols[position][:2*g.seatCounts[position]] }
 
 func checkSeatCount(seatCount int) {
 	if seatCount == 0 || seatCount > MaxTileSeats {

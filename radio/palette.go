@@ -11,9 +11,9 @@ type palette struct {
 	buckets [256]uint8
 }
 
-// chooseEncoding fills the empty palette from the raw encoding of a tile, and returns the kind and
-// the size of the shortest encoding. It stops at the first colour that does not fit.
-func (p *palette) chooseEncoding(raw []byte) (Kind, int) {
+// chooseEncoding fills the empty palette from the raw encoding of a tile, and returns the kind with
+// the shortest encoding. It stops at the first colour that does not fit.
+func (p *palette) chooseEncoding(raw []byte) Kind {
 	seatCount := len(raw) / 2
 	for offset := range seatCount {
 		color := Color(binary.LittleEndian.Uint16(raw[2*offset:]))
@@ -23,7 +23,7 @@ func (p *palette) chooseEncoding(raw []byte) (Kind, int) {
 		}
 		if p.buckets[bucket] == 0 {
 			if p.colorCount == maxPaletteSize {
-				return KindTileRaw, len(raw)
+				return KindTileRaw
 			}
 			p.colors[p.colorCount] = color
 			p.colorCount++
@@ -31,13 +31,13 @@ func (p *palette) chooseEncoding(raw []byte) (Kind, int) {
 		}
 		p.indexes[offset] = p.buckets[bucket] - 1
 	}
-	switch size := 1 + 2*p.colorCount + getIndexSize(seatCount, p.colorCount); {
+	switch {
 	case p.colorCount == 1:
-		return KindTileSolid, 2
-	case size < len(raw):
-		return KindTilePalette, size
+		return KindTileSolid
+	case 1+2*p.colorCount+getIndexSize(seatCount, p.colorCount) < len(raw):
+		return KindTilePalette
 	default:
-		return KindTileRaw, len(raw)
+		return KindTileRaw
 	}
 }
 

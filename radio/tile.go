@@ -78,7 +78,7 @@ func appendTilePacket(dst []byte, key Key, header TileHeader, raw []byte, should
 	var table palette
 	kind := KindTileRaw
 	if shouldCompress {
-		kind, _ = table.chooseEncoding(raw)
+		kind = table.chooseEncoding(raw)
 	}
 	start := len(dst)
 	dst = append(dst, byte(kind))

@@ -9,15 +9,18 @@ import (
 	"github.com/serinth-live/serinth/internal/venue"
 )
 
-// BenchmarkHubFrame measures one frame of noise for the gateways of one hub, without the sockets.
+// BenchmarkHubFrame measures one frame for the gateways of one hub, without the sockets.
 func BenchmarkHubFrame(b *testing.B) {
 	for _, test := range []struct {
 		name     string
+		effect   show.Effect
 		layout   venue.Layout
 		hubCount int
 	}{
-		{"arena", venue.ArenaLayout, 3},
-		{"festival", venue.Layout{Shape: venue.ShapeIrregular, DiameterM: 1400, SeatCount: 1_000_000, GatewayCount: 640}, 12},
+		{"arena", show.EffectNoise, venue.ArenaLayout, 3},
+		{"arena-wave", show.EffectWave, venue.ArenaLayout, 3},
+		{"arena-sparkle", show.EffectSparkle, venue.ArenaLayout, 3},
+		{"festival", show.EffectNoise, venue.Layout{Shape: venue.ShapeIrregular, DiameterM: 1400, SeatCount: 1_000_000, GatewayCount: 640}, 12},
 	} {
 		b.Run(test.name, func(b *testing.B) {
 			v, err := venue.Generate(test.layout)
@@ -30,7 +33,7 @@ func BenchmarkHubFrame(b *testing.B) {
 				b.Fatal(err)
 			}
 			encoder, _ := NewEncoder(p, 1, input.Tiling, testKey)
-			cue := show.CueRequest{Layer: show.Layer{Effect: "noise"}}
+			cue := show.CueRequest{Layer: show.Layer{Effect: test.effect}}
 			timeline := new(show.Timeline).WithCue(show.Stamp{Revision: 1}, show.ActiveCue{ID: 1, Look: cue.GetLook()}, 0)
 			renderer, s, header := render.New(v), &sender{}, FrameHeader{Epoch: testEpoch, Number: 100}
 			b.ReportAllocs()

@@ -43,6 +43,7 @@ type renderedGroup struct {
 	tileHeader radio.TileHeader
 	// compactPackets has the packets of all tiles if they fit in one slot, and is otherwise empty.
 	compactPackets []byte
+	compactSizes   [radio.MaxGroupSize]uint8
 	tiles          radio.Group
 }
 
@@ -90,24 +91,35 @@ func (e *Encoder) appendFrame(dst []byte, gateway int, header FrameHeader, scene
 }
 
 func (e *Encoder) renderGroup(group *renderedGroup, assignment plan.Assignment, header FrameHeader, scene Scene, buffers *encodeBuffers) {
-	checksum, airtime := uint32(0), time.Duration(0)
+	checksum := uint32(0)
 	for position := range assignment.GroupSize {
 		seats := e.tiles[int(assignment.FirstTile)+int(position)]
 		rgb := buffers.rgb[:3*len(seats)]
 		scene.Render(seats, rgb)
 		group.tiles.SetTile(position, rgb)
 		checksum = crc32.Update(checksum, castagnoliTable, rgb)
-		airtime += e.getAirtime(group.tiles.GetPacketSize(position))
 	}
-	group.header, group.compactPackets = header, group.compactPackets[:0]
+	group.header = header
 	group.tileHeader = radio.TileHeader{
 		Epoch: header.Epoch, Frame: header.Number, Revision: header.Revision, LayoutID: e.plan.LayoutID,
 		Tile: assignment.FirstTile, ExtraTileCount: assignment.GroupSize - 1, Tag: uint8(checksum),
 	}
-	if airtime <= e.plan.GetSlotAirtime() {
-		for position := range assignment.GroupSize {
-			group.compactPackets = e.appendSymbol(group.compactPackets, group, position)
+	e.compressGroup(group, buffers)
+}
+
+// compressGroup sets compactPackets. It stops at the first tile that rules out a single slot: a shorter
+// packet in a slot of its own frees no airtime, and the search for a palette costs more than its bytes do.
+func (e *Encoder) compressGroup(group *renderedGroup, buffers *encodeBuffers) {
+	header, solidAirtime := group.tileHeader, e.getAirtime(radio.GetMaxTileSize(1))
+	spareAirtime := e.plan.GetSlotAirtime() - time.Duration(header.GetGroupSize())*solidAirtime
+	group.compactPackets = group.compactPackets[:0]
+	for header.Symbol = range header.GetGroupSize() {
+		packet := group.tiles.AppendCompressedTile(buffers.packet[:0], e.key, header)
+		if spareAirtime -= e.getAirtime(len(packet)) - solidAirtime; spareAirtime < 0 {
+			group.compactPackets = group.compactPackets[:0]
+			return
 		}
+		group.compactPackets, group.compactSizes[header.Symbol] = append(group.compactPackets, packet...), uint8(len(packet))
 	}
 }
 
@@ -117,24 +129,19 @@ func (e *Encoder) appendSlot(dst []byte, group *renderedGroup, assignment plan.A
 	packet := Packet{Offset: e.plan.Grid.GetSlotOffset(int(assignment.Slot)), Transmitter: assignment.Transmitter}
 	remaining := group.compactPackets
 	if len(remaining) == 0 {
-		packet.Data = e.appendSymbol(buffers.packet[:0], group, assignment.Symbol)
+		header := group.tileHeader
+		header.Symbol = assignment.Symbol
+		packet.Data = group.tiles.AppendPacket(buffers.packet[:0], e.key, header)
 		return AppendPacket(dst, packet)
 	}
-	for position := range assignment.GroupSize {
-		size := group.tiles.GetPacketSize(position)
+	for _, size := range group.compactSizes[:assignment.GroupSize] {
 		packet.Data, remaining = remaining[:size], remaining[size:]
 		dst = AppendPacket(dst, packet)
-		packet.Offset += e.getAirtime(size)
+		packet.Offset += e.getAirtime(int(size))
 	}
 	return dst
 }
 
 func (e *Encoder) getAirtime(packetSize int) time.Duration {
 	return radio.GetAirtime(packetSize, e.plan.TransmitterKbps) + packetGap
-}
-
-func (e *Encoder) appendSymbol(dst []byte, group *renderedGroup, symbol uint8) []byte {
-	header := group.tileHeader
-	header.Symbol = symbol
-	return group.tiles.AppendPacket(dst, e.key, header)
 }
