@@ -22,11 +22,14 @@ const (
 	probeInterval        = updateInterval
 	hurriedProbeInterval = probeInterval / 2
 	initialProbeInterval = 100 * time.Millisecond
-	// The first reference waits for minInitialSamples, and for up to maxInitialSamples while its error
+	// The first reference waits for minInitialSamples, and for up to maxInitialTime while its error
 	// exceeds errorGoal, because later corrections are slow.
 	minInitialSamples = 16
-	maxInitialSamples = 100
+	maxInitialTime    = 45 * time.Second
 	errorGoal         = 2 * time.Millisecond
+	// backoffFactor times the error is the interval between initial bursts. A large error means a
+	// queue at the coordinator, which a thousand machines that probe harder would only lengthen.
+	backoffFactor = 100
 )
 
 // getTimestamps returns the last part of a packet of this run, or nil for any other packet.
@@ -60,11 +63,15 @@ func Serve(ctx context.Context, socket net.PacketConn, w *world.World) error {
 func Follow(ctx context.Context, address string, w *world.World, isSet chan<- struct{}) {
 	client := prober{address: address, runID: w.RunID}
 	defer client.disconnect()
-	for ctx.Err() == nil && !client.isAccurate() {
-		if client.estimator.sampleCount == 0 {
-			client.probe(ctx, hurriedProbeInterval)
+	for ctx.Err() == nil && client.estimator.sampleCount == 0 {
+		client.probe(ctx, hurriedProbeInterval)
+	}
+	for startedAt := time.Now(); ctx.Err() == nil; {
+		interval, isDone := client.estimator.planInitialProbe(world.ReadMonotonic(), time.Since(startedAt))
+		if isDone {
+			break
 		}
-		client.probe(ctx, initialProbeInterval)
+		client.probe(ctx, interval)
 	}
 	if ctx.Err() != nil {
 		return
@@ -94,10 +101,11 @@ type prober struct {
 	estimator      estimator
 }
 
-func (p *prober) isAccurate() bool {
-	count := p.estimator.sampleCount
-	return count >= maxInitialSamples ||
-		count >= minInitialSamples && p.estimator.getFirstReference(world.ReadMonotonic()).Error <= errorGoal
+// planInitialProbe returns the length of the next burst's interval, or true if the first reference can be set.
+func (e *estimator) planInitialProbe(now int64, elapsed time.Duration) (interval time.Duration, isDone bool) {
+	bound := e.getFirstReference(now).Error
+	isDone = elapsed >= maxInitialTime || e.sampleCount >= minInitialSamples && bound <= errorGoal
+	return min(max(backoffFactor*bound, initialProbeInterval), 2*probeInterval), isDone
 }
 
 func (p *prober) disconnect() {

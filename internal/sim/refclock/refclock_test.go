@@ -68,3 +68,21 @@ func TestFollowerFindsOffsetOverUDP(t *testing.T) {
 		t.Errorf("got %+v, expected the true offset 0 within a positive error", reference)
 	}
 }
+
+func TestFirstReferenceWaitsForACongestedCoordinator(t *testing.T) {
+	var e estimator
+	for range 200 {
+		e.addSample(0, 0, int64(40*time.Millisecond))
+	}
+	now := int64(50 * time.Millisecond)
+	if interval, isDone := e.planInitialProbe(now, 5*time.Second); isDone || interval < probeInterval {
+		t.Errorf("with a 20 ms error: done is %v and the interval %v, expected a long wait", isDone, interval)
+	}
+	if _, isDone := e.planInitialProbe(now, maxInitialTime); !isDone {
+		t.Error("the wait did not end at maxInitialTime")
+	}
+	e.addSample(now, now-int64(20*time.Millisecond), now+int64(2*time.Millisecond))
+	if _, isDone := e.planInitialProbe(now+int64(2*time.Millisecond), 6*time.Second); !isDone {
+		t.Error("the wait did not end after a fast sample")
+	}
+}
