@@ -46,7 +46,7 @@ func (s *Server) putEvacuation(ctx context.Context, input *evacuationInput) (*Re
 	}
 	s.env.Logger.Warn("operator changes the evacuation look", "on", request.IsOn)
 	if request.IsOn {
-		latch.Start(id, s.env.Clock.Wall())
+		s.machine.StartEvacuation(ctx, id)
 	} else if _, err := latch.Release(request.ID); err != nil {
 		return nil, err
 	}

@@ -5,12 +5,16 @@ import (
 	"crypto/rand"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"time"
 )
 
 // evacuationOrigin is the wall time of version 0.
 var evacuationOrigin = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// maxEndedIDCount is how many ended evacuations a node remembers.
+const maxEndedIDCount = 64
 
 // Evacuation is the state of the evacuation look. It is not in the control log, because it must work
 // without a quorum: nodes exchange it on their view streams and merge what they hear.
@@ -42,8 +46,10 @@ func (e Evacuation) merge(other Evacuation) Evacuation {
 // EvacuationLatch is one node's copy of the [Evacuation].
 type EvacuationLatch struct {
 	Watchable[Evacuation]
-	mutex sync.Mutex // Serialises the writers of value.
+	mutex sync.Mutex // Serialises the writers of value, and guards endedIDs.
 	value *Value[Evacuation]
+	// endedIDs lists the evacuations that were released, or replaced by a start at this node, oldest first. It is not stored.
+	endedIDs []string
 }
 
 func newEvacuationLatch() *EvacuationLatch {
@@ -58,7 +64,32 @@ func (l *EvacuationLatch) update(change func(Evacuation) Evacuation) Evacuation 
 	if next != l.value.Get() {
 		l.value.Set(next)
 	}
+	if !next.IsOn {
+		l.addEndedID(next.ID)
+	}
 	return next
+}
+
+// addEndedID needs the mutex.
+func (l *EvacuationLatch) addEndedID(id string) {
+	if id != "" && !slices.Contains(l.endedIDs, id) {
+		l.endedIDs = append(l.endedIDs[max(0, len(l.endedIDs)+1-maxEndedIDCount):], id)
+	}
+}
+
+func (l *EvacuationLatch) getHistory() evacuationHistory {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return evacuationHistory{l.value.Get(), slices.Clone(l.endedIDs)}
+}
+
+func (l *EvacuationLatch) mergeHistory(other evacuationHistory) {
+	l.update(func(current Evacuation) Evacuation {
+		for _, id := range other.EndedIDs {
+			l.addEndedID(id)
+		}
+		return other.State.merge(current)
+	})
 }
 
 func (l *EvacuationLatch) merge(other Evacuation) {
@@ -70,16 +101,17 @@ func NewEvacuationID(idempotencyKey string) string {
 	return string(newDigest([]byte(cmp.Or(idempotencyKey, rand.Text()))))
 }
 
-// Start turns the evacuation on, unless the current state already belongs to id.
+// Start turns the evacuation on, unless the current state already belongs to id or that evacuation has ended.
 //
 // The version is at least the wall time in seconds, so that it prevails even if this hub has missed or
 // lost earlier states. It is at least two above the known one, so that it also prevails over that one's release.
 func (l *EvacuationLatch) Start(id string, now time.Time) Evacuation {
 	seconds := uint32(min(max(now.Sub(evacuationOrigin).Seconds(), 0), math.MaxInt32))
 	return l.update(func(current Evacuation) Evacuation {
-		if current.ID == id {
+		if current.ID == id || slices.Contains(l.endedIDs, id) {
 			return current
 		}
+		l.addEndedID(current.ID)
 		return Evacuation{Version: max(current.Version+2, seconds), IsOn: true, ID: id}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -58,6 +59,8 @@ type Machine struct {
 	loadedVenue        *Value[*LoadedVenue]
 	commandCounts      *prometheus.CounterVec
 
+	evacuationQueryTimeout time.Duration
+
 	mutex            sync.Mutex // Held while an entry is applied. Guards the fields below.
 	appliedIndex     *Value[uint64]
 	failure          *Value[error]
@@ -87,6 +90,7 @@ func NewMachine(env *platform.Environment, endpoint *transport.Endpoint) *Machin
 			Name: "serinth_control_commands_total",
 			Help: "Control log entries that this hub applied, by outcome.",
 		}, []string{"outcome"}),
+		evacuationQueryTimeout: evacuationQueryTimeout,
 	}
 	m.registerMembership()
 	m.registerEvent()
@@ -97,6 +101,7 @@ func NewMachine(env *platform.Environment, endpoint *transport.Endpoint) *Machin
 	m.Blobs = newBlobs(m)
 	m.Nodes = newNodes(m)
 	transport.HandleCall(endpoint, proposeMethod, hubRoles, m.handleProposal)
+	transport.HandleCall(endpoint, evacuationMethod, hubRoles, m.handleEvacuationQuery)
 	return m
 }
 
