@@ -37,6 +37,7 @@ At a million seats, finding what changed is a scan of the table for each batch, 
 ## Wrong guesses
 
 - **"The response can be read off the table afterwards."** It saved storing verdicts, and it was wrong twice, as the independent promise check showed: a repeated request got 409 once the band had moved on, and a refused swap got 200 when the table happened to look swapped. Verdicts are now part of the table and its checkpoints. That also let an import be decided in the replay, all or nothing, with no trial run.
+- **"An import's change identifies its request."** It holds seat indexes and the venue's hash, so after a venue change a retry was taken for a reused key, or no longer parsed: 422 either way. The change is now committed under the client's key plus a hash of the file, and looked up before parsing. A preceding no-op under the plain key still refuses that key for another file. That costs one more log entry for each import; a fingerprint field in the entry would be simpler, but changes the stored format.
 - **"Bindings reach the shards before any band reports."** On a loaded machine they did not, and those reports stayed under `(unbound)` for good. I first withheld the event number from beacons until the shards were ready. A hold in the shard itself also covers bands that already know the event, so that replaced it. Later changes are acknowledged only once every shard has them, which took a single scan from about 22 to 33 ms.
 - **"Retired bands can be forgotten at the next import."** A property test found a band that came back with a version whose low byte equalled its old one. Reports carry only that byte, so it would have been taken for up to date and stayed dark. Retired bands are now kept until they outnumber the seats.
 - **Versions as log indexes** need the same care: a version skips a low byte of 0 or of its predecessor's, so it can exceed its index, and the two are stored apart. A counter for each band would avoid that, but would go backwards after a restore from a backup.

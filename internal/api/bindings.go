@@ -1,7 +1,6 @@
 package api
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 
@@ -80,7 +79,7 @@ func (s *Server) AddBindingOperations(tracker *seating.Tracker) {
 		Class: ClassBulk, MaxBodySize: maxVenueBodySize, HasFileBody: true,
 	}, func(ctx context.Context, input *importBindingsInput) (*Response[client.BindingImportResult], error) {
 		options := venue.ImportOptions{Encoding: input.Body.Encoding}
-		boundCount, err := s.seating.Import(ctx, input.IdempotencyKey, bytes.NewReader(input.Body.CSV), options, input.Body.IsExclusive)
+		boundCount, err := s.seating.Import(ctx, input.IdempotencyKey, input.Body.CSV, options, input.Body.IsExclusive)
 		if err == nil {
 			err = s.waitForShards(ctx)
 		}

@@ -86,6 +86,14 @@ func (c *Command[C, R]) Submit(ctx context.Context, idempotencyKey string, comma
 	return result, err
 }
 
+// FindResult returns the result of the command with idempotencyKey, whatever its argument was, if this hub
+// has applied it without a rejection. The caller must use that key for no other kind of command.
+func (c *Command[C, R]) FindResult(idempotencyKey string) (result R, isFound bool) {
+	recorded, _ := c.machine.findOutcome(entry{Key: newDigest([]byte(idempotencyKey))})
+	isFound = recorded != nil && recorded.Rejection == nil && json.Unmarshal(recorded.Result, &result) == nil
+	return result, isFound
+}
+
 // entry is the content of one log entry.
 type entry struct {
 	FormatVersion int             `json:"format_version"`

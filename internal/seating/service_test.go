@@ -109,7 +109,7 @@ func TestOneOfTwoGatesGetsSeat(t *testing.T) {
 func TestRefusalsChangeNothing(t *testing.T) {
 	s, ctx := newServices(t)[1], t.Context()
 	importFile := func(rows string) error {
-		_, err := s.Import(ctx, "", strings.NewReader("band_id,section,row,seat\n"+rows), venue.ImportOptions{}, true)
+		_, err := s.Import(ctx, "", []byte("band_id,section,row,seat\n"+rows), venue.ImportOptions{}, true)
 		return err
 	}
 	if err := errors.Join(getError(s.Bind(ctx, "", 21, zone, false)), getError(s.Bind(ctx, "", 21, zone, false)), getError(s.Bind(ctx, "", 22, zone, false))); err != nil {
@@ -142,7 +142,7 @@ func TestScansSurviveNewVenueAndCheckpoint(t *testing.T) {
 	if err := errors.Join(getError(s.Bind(ctx, "", 12, freeSeat, false)), getError(s.Swap(ctx, "key", 11, 13)), getError(s.Swap(ctx, "key", 11, 13))); err != nil {
 		t.Fatal(err)
 	}
-	if rowCount, err := s.Import(ctx, "", strings.NewReader("Seat;Row;Section;Band\n;;Floor;21\n"), venue.ImportOptions{}, false); err != nil || rowCount != 1 {
+	if rowCount, err := s.Import(ctx, "", []byte("Seat;Row;Section;Band\n;;Floor;21\n"), venue.ImportOptions{}, false); err != nil || rowCount != 1 {
 		t.Fatalf("import gave %d rows and error %v", rowCount, err)
 	}
 	// The new file adds a seat, reverses two, and names a band for a position that had none.
@@ -200,9 +200,9 @@ func TestRepeatedRequestGetsItsFirstVerdict(t *testing.T) {
 		addOutcome(s.Swap(ctx, "d", 21, 22)) // The table looks as if this swap had happened.
 		addOutcome(s.Swap(ctx, "e", 22, 23))
 		addOutcome(s.Unbind(ctx, "f", 23))
-		_, err := s.Import(ctx, "g", strings.NewReader("band_id,section,row,seat\n31,Floor,,\n"), venue.ImportOptions{}, false)
+		_, err := s.Import(ctx, "g", []byte("band_id,section,row,seat\n31,Floor,,\n"), venue.ImportOptions{}, false)
 		addOutcome(Verdict{}, err)
-		_, err = s.Import(ctx, "h", strings.NewReader("band_id,section,row,seat\n32,Floor,,\n33,Floor,,\n"), venue.ImportOptions{}, true)
+		_, err = s.Import(ctx, "h", []byte("band_id,section,row,seat\n32,Floor,,\n33,Floor,,\n"), venue.ImportOptions{}, true)
 		addOutcome(Verdict{}, err)
 		return outcomes
 	}
@@ -220,4 +220,28 @@ func TestRepeatedRequestGetsItsFirstVerdict(t *testing.T) {
 		}
 		expectSeats(t, s, 0, 0, 32, 33)
 	}
+}
+
+func TestRepeatedImportGetsItsFirstResultAfterVenueChange(t *testing.T) {
+	services, ctx := newServices(t), t.Context()
+	const file = "band_id,section,row,seat\n31,A,1,2\n,A,1,1\n32,Floor,,\n"
+	expectImport := func(s *Service) {
+		t.Helper()
+		if bandCount, err := s.Import(ctx, "key", []byte(file), venue.ImportOptions{}, false); err != nil || bandCount != 2 {
+			t.Errorf("import gave %d bands and error %v, expected 2 bands", bandCount, err)
+		}
+	}
+	expectImport(services[0])
+	if err := getError(services[0].Unbind(ctx, "", 32)); err != nil {
+		t.Fatal(err)
+	}
+	setVenue(t, services[0], testSeats+"B,1,1,9,0,\n")
+	expectImport(services[1])
+	expectSeats(t, services[1], 11, 31, 0, 0, 0)
+	if _, err := services[1].Import(ctx, "key", []byte(file+"33,B,1,1\n"), venue.ImportOptions{}, false); err == nil || err.Error() != control.ErrKeyReused.Error() {
+		t.Errorf("another file with the same key gave error %v, expected ErrKeyReused", err)
+	}
+	setVenue(t, services[0], "section,row,seat,x,y,band_id\nC,1,1,0,0,41\n") // It has none of the file's seats.
+	expectImport(services[1])
+	expectSeats(t, services[1], 41)
 }
