@@ -105,7 +105,9 @@ func Register[I, O any](s *Server, operation Operation, handle func(context.Cont
 		DefaultStatus:    operation.Status,
 		MaxBodyBytes:     operation.MaxBodySize + 1, // huma refuses a body that reaches its limit.
 		BodyReadTimeout:  classLimits[operation.Class].timeout,
-		Middlewares:      huma.Middlewares{func(ctx huma.Context, next func(huma.Context)) { s.serveOperation(ctx, operation, next) }},
+		Middlewares: huma.Middlewares{func(ctx huma.Context, next func(huma.Context)) {
+			s.serveOperation(singleStatusContext{ctx}, operation, next)
+		}},
 	}
 	if !operation.IsPublic {
 		description.Security = []map[string][]string{{securitySchemeName: {}}}

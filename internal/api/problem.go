@@ -38,7 +38,7 @@ func (s *Server) writeError(ctx huma.Context, err error) {
 
 // serveUnmatched answers a request that matches no operation, with a page or with problem details.
 func (s *Server) serveUnmatched(w http.ResponseWriter, r *http.Request) {
-	ctx := humago.NewContext(&huma.Operation{}, r, w)
+	ctx := singleStatusContext{humago.NewContext(&huma.Operation{}, r, w)}
 	setWriteTimeout(ctx, writeTimeout)
 	var allowedMethods []string
 	for _, method := range []string{http.MethodGet, http.MethodPost, http.MethodPut, http.MethodPatch, http.MethodDelete} {
