@@ -166,8 +166,7 @@ func (n *Node) ReportDisconnected(peer NodeID) {
 }
 
 func (r *replica) tickLeader() {
-	isQuorumHeard := r.countResponsive(r.log.membership.Voters) >= r.log.membership.getQuorumSize()
-	if !isQuorumHeard && r.node.tick-r.election.electedAt > r.node.getResponseTicks() {
+	if !r.log.membership.hasQuorum(r.isResponsive) && r.node.tick-r.election.electedAt > r.node.getResponseTicks() {
 		r.stepDown()
 		return
 	}
@@ -190,15 +189,6 @@ func (n *Node) getResponseTicks() int { return quorumTicks + n.getRoundTripTicks
 func (r *replica) isResponsive(id NodeID) bool {
 	heardAt, isHeard := r.election.heardAt[id]
 	return id == r.node.config.ID || isHeard && r.node.tick-heardAt <= r.node.getResponseTicks()
-}
-
-func (r *replica) countResponsive(members []NodeID) (count int) {
-	for _, id := range members {
-		if r.isResponsive(id) {
-			count++
-		}
-	}
-	return count
 }
 
 func (r *replica) getProgress(id NodeID) (found tracker.Progress) {

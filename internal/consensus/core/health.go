@@ -140,15 +140,7 @@ func (n *Node) isSlowerThan(id NodeID) bool {
 
 // isSlowerThanQuorum reports whether the group could commit much faster without this node.
 // If it could not, a handover would only add an election.
-func (r *replica) isSlowerThanQuorum() bool {
-	fasterCount := 0
-	for _, id := range r.log.membership.Voters {
-		if r.node.isSlowerThan(id) {
-			fasterCount++
-		}
-	}
-	return fasterCount >= r.log.membership.getQuorumSize()
-}
+func (r *replica) isSlowerThanQuorum() bool { return r.log.membership.hasQuorum(r.node.isSlowerThan) }
 
 // Measurements are a node's gauges and counters.
 type Measurements struct {

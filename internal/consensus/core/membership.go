@@ -80,6 +80,7 @@ func (r *replica) tickMembership() {
 
 // chooseMembershipChange returns nil if no step is safe yet. A new voter first catches up as a learner. A responsive
 // voter leaves only after the new voters have joined; an unresponsive one at once, since it only enlarges the quorum.
+// Either way, a quorum of the remaining voters must have the log first.
 func (r *replica) chooseMembershipChange(target Membership) *pb.ConfChange {
 	current, isPromotionPending := r.log.membership, false
 	for _, id := range current.Learners {
@@ -102,7 +103,7 @@ func (r *replica) chooseMembershipChange(target Membership) *pb.ConfChange {
 	for i, id := range current.Voters {
 		remaining := Membership{Voters: slices.Delete(slices.Clone(current.Voters), i, i+1)}
 		if target.HasVoter(id) || id == r.node.config.ID || isPromotionPending && (r.isResponsive(id) || len(remaining.Voters) < 2) ||
-			r.countResponsive(remaining.Voters) < remaining.getQuorumSize() {
+			!remaining.hasQuorum(r.isReplicating) {
 			continue
 		}
 		if target.HasMember(id) {

@@ -128,7 +128,9 @@ func (r *replica) isRoundComplete() bool {
 		}
 		isConfirmed = isConfirmed || answer != nil && !answer.IsIncomplete && id != r.node.config.ID
 	}
-	switch quorumSize := (Membership{Voters: c.voters}).getQuorumSize(); {
+	quorumSize := Membership{Voters: c.voters}.getQuorumSize()
+	c.isNeededForQuorum = len(c.voters)-incompleteCount < quorumSize
+	switch {
 	case len(c.voters) == 0:
 		return false
 	case c.isOverridden:

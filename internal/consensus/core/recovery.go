@@ -58,6 +58,8 @@ type recovery struct {
 	target        Position
 	missingVoters []NodeID
 	isOverridden  bool
+	// isNeededForQuorum is set if the voters with intact disks cannot elect a leader by themselves.
+	isNeededForQuorum bool
 }
 
 func (r *replica) evaluateRound() {
@@ -124,8 +126,7 @@ func (r *replica) admitMessage(message *pb.Message) bool {
 	r.processReady()
 	switch message.GetType() {
 	case pb.MsgVote, pb.MsgPreVote:
-		// Of two voters, neither can be elected without the other.
-		isAbstaining := r.log.state.IsIncomplete && len(c.voters) > 2 && !c.isOverridden
+		isAbstaining := r.log.state.IsIncomplete && !c.isNeededForQuorum && !c.isOverridden
 		return c.phase == phaseRecovered || !isAbstaining && !getCandidatePosition(message).IsBefore(c.target)
 	case pb.MsgTimeoutNow:
 		return c.phase == phaseRecovered

@@ -284,3 +284,32 @@ func TestEntryOnOnlyALearnerDoesNotBlockElections(t *testing.T) {
 		s.checkAllRead()
 	})
 }
+
+// Two empty disks of four still leave each committed entry on an intact one, but no quorum without them.
+func TestEmptyDisksVoteWhenNoQuorumExistsWithoutThem(t *testing.T) {
+	runScript(t, func() {
+		s := newSimulation(1, 4, 1, core.Membership{Voters: []core.NodeID{1, 2, 3, 4}})
+		s.runUntil("node 1 leads", 5*time.Second, s.hasPreferredLeaders)
+		s.checkAllRead()
+		s.nodes[1].restartWithDisk(memoryfs.New())
+		s.nodes[4].restartWithDisk(memoryfs.New())
+		s.checkAllRead()
+	})
+}
+
+func TestVoterStaysUntilTheRemainingQuorumHasTheLog(t *testing.T) {
+	runScript(t, func() {
+		s := startSteadyCluster(1, 1)
+		s.isDropped = func(_ core.NodeID, envelope core.Envelope) bool {
+			return envelope.Peer == 2 && envelope.Raft.GetType() == pb.MsgApp
+		}
+		s.measureLongestStall(200 * time.Millisecond)
+		leader := s.nodes[1]
+		leader.process.core.SetTargetMembership(0, core.Membership{Voters: []core.NodeID{1, 2}, Version: 1})
+		if s.runFor(time.Second); !leader.getStatus().Membership.HasVoter(3) {
+			t.Error("node 3 was removed while it had the only other copy of committed entries")
+		}
+		s.isDropped = nil
+		s.runUntil("node 3 is removed", time.Second, func() bool { return !leader.getStatus().Membership.HasVoter(3) })
+	})
+}

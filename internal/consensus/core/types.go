@@ -68,6 +68,17 @@ func (m Membership) hasSameMembers(other Membership) bool {
 
 func (m Membership) getQuorumSize() int { return len(m.Voters)/2 + 1 }
 
+// hasQuorum reports whether a majority of the voters satisfies isCounted.
+func (m Membership) hasQuorum(isCounted func(NodeID) bool) bool {
+	count := 0
+	for _, id := range m.Voters {
+		if isCounted(id) {
+			count++
+		}
+	}
+	return count >= m.getQuorumSize()
+}
+
 func (m Membership) toConfState() *pb.ConfState {
 	return pb.EnsureConfState(&pb.ConfState{Voters: m.Voters, Learners: m.Learners})
 }
