@@ -82,7 +82,7 @@ func TestContestOutlivesAMachineAndItsEvent(t *testing.T) {
 		return sum
 	}
 	bySeat, bySection, inEvent := sumColumn("contest export 1", 5), sumColumn("contest export 1 --sections", 2), sumColumn("event export --event 1", 1)
-	if bySeat < final.Shakes || bySection != bySeat || inEvent < bySeat || final.Entries[0].Seat == "" {
+	if bySeat != final.Shakes || bySection != bySeat || inEvent < bySeat || final.Entries[0].Seat == "" {
 		t.Errorf("exports sum to %d by seat, %d by section and %d in the event; the final standing was %+v", bySeat, bySection, inEvent, final)
 	}
 }

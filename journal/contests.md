@@ -20,7 +20,10 @@ Three things were added after the first version:
 
 - The rate limit allows one spare shake for rounding, which a faulty band could collect with every report, or by repeating a period.
   The whole score is now also limited by the elapsed window.
-- A band could return minutes later and overtake the announced winner. Reports sent more than two intervals after the end no longer score.
+- A band could return minutes later and overtake the announced winner. My first fix ignored reports sent more than two intervals after the end,
+  and called a contest final by the clock. An independent check broke it with an outage across the end: it read final with 0 shakes, then final with 77.
+  The cutoff was also wrong in itself, because gateways send their newest reports first, and those used up the increase without scoring.
+  The cutoff is gone. The hub now seals a contest in the shards once its sums have been readable and unchanged for 3 s, and only a sealed one is final.
 - "Per head" first meant the bands seen in the event, which keeps changing after the result is final, and seats would count the empty ones.
   It is now the bands worn during the window.
 

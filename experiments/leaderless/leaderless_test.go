@@ -101,7 +101,7 @@ func TestReplicasDisagreeWhenOrderMatters(t *testing.T) {
 		}
 		return data
 	}
-	contest := encodeCommand(dedup.Command{Contest: &dedup.Contest{ID: 1, Event: dedup.FirstEvent, StartFrame: 100, EndFrame: 190, SettleFrameCount: 300}})
+	contest := encodeCommand(dedup.Command{Contest: &dedup.Contest{ID: 1, Event: dedup.FirstEvent, StartFrame: 100, EndFrame: 190}})
 	binding := encodeCommand(dedup.Command{Bindings: &dedup.Bindings{Version: 1, Sections: []string{"A"}, Entries: []dedup.Binding{{BandID: 7}}}})
 	for name, test := range map[string]struct {
 		first, second [][]byte

@@ -97,6 +97,7 @@ func newNode(env *platform.Environment) (*node, error) {
 	n.api.AddEventOperations(n.totals)
 	n.api.AddContestOperations(n.contests)
 	n.addLeaderWorker("contests", n.contests.SyncShards)
+	n.addLeaderWorker("contest sealing", n.contests.SealContests)
 
 	n.addWorker("transport", endpoint.Serve)
 	n.addWorker("control", machine.Run)

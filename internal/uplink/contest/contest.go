@@ -24,8 +24,6 @@ const (
 	settleReportCount = 2
 	// settleSlack covers jitter in a band's reporting.
 	settleSlack = time.Second
-	// maxLag is the promised limit on the time from a report to the totals.
-	maxLag = 2 * time.Second
 )
 
 // State is the stage of a contest.
@@ -37,13 +35,16 @@ const (
 	StateOpen      State = "open"
 	// StateSettling means that the window has closed, but bands are still reporting its last shakes.
 	StateSettling State = "settling"
-	StateFinal    State = "final"
+	// StateFinal means that every shard has sealed the contest, so its result can no longer change.
+	StateFinal State = "final"
 )
 
-// Contest is a named window. IDs rise from 1 over all events.
+// Contest is a named window. IDs rise from 1 over all events. IsSealed is set only once all shards have sealed it.
 type Contest struct {
 	dedup.Contest
 	Name string
+	// SettleFrameCount is how long after EndFrame the bands need to report the window's last shakes.
+	SettleFrameCount uint32
 }
 
 // HasEnd reports whether the end of the window is decided.
@@ -52,15 +53,20 @@ func (c Contest) HasEnd() bool { return c.EndFrame != dedup.OpenEndFrame }
 // GetState returns the stage at frame. The start of a later event ends a contest, since bands then report for that one.
 func (c Contest) GetState(frame, currentEvent uint32) State {
 	switch {
-	case c.Event != currentEvent || uint64(frame) >= uint64(c.EndFrame)+uint64(c.SettleFrameCount)+uint64(countFrames(maxLag)):
+	case c.IsSealed:
 		return StateFinal
-	case frame >= c.EndFrame:
+	case frame >= c.EndFrame || c.Event != currentEvent:
 		return StateSettling
 	case frame >= c.StartFrame:
 		return StateOpen
 	default:
 		return StateScheduled
 	}
+}
+
+// isDue reports whether the bands have had the time to send everything that can score.
+func (c Contest) isDue(frame, currentEvent uint32) bool {
+	return c.Event != currentEvent || uint64(frame) >= uint64(c.EndFrame)+uint64(c.SettleFrameCount)
 }
 
 func countFrames(duration time.Duration) uint32 {
@@ -123,8 +129,7 @@ func (h history) open(request OpenRequest, event control.Event, meta control.Met
 	}
 	opened := Contest{Name: request.Name, Contest: dedup.Contest{
 		ID: uint32(len(h)) + 1, Event: event.Number, StartFrame: startFrame, EndFrame: dedup.OpenEndFrame,
-		SettleFrameCount: countFrames(settleReportCount*event.ReportInterval + settleSlack),
-	}}
+	}, SettleFrameCount: countFrames(settleReportCount*event.ReportInterval + settleSlack)}
 	if request.Duration != 0 {
 		opened.EndFrame = startFrame + countFrames(request.Duration)
 	}
@@ -145,4 +150,13 @@ func (h history) close(id uint32, event control.Event, meta control.Meta) (histo
 	h = slices.Clone(h)
 	h[closed.ID-1] = closed
 	return h, closed, nil
+}
+
+func (h history) markSealed(id uint32) (history, struct{}, error) {
+	if id == 0 || uint64(id) > uint64(len(h)) {
+		return h, struct{}{}, fmt.Errorf("%w: there is no contest %d", control.ErrNotFound, id)
+	}
+	h = slices.Clone(h)
+	h[id-1].IsSealed = true
+	return h, struct{}{}, nil
 }

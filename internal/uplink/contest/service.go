@@ -9,13 +9,10 @@ import (
 	"time"
 
 	"github.com/serinth-live/serinth/internal/control"
-	"github.com/serinth-live/serinth/internal/uplink/dedup"
 	"github.com/serinth-live/serinth/internal/uplink/totals"
 	"github.com/serinth-live/serinth/internal/venueclock"
 	"github.com/serinth-live/serinth/radio"
 )
-
-const syncRetryDelay = 50 * time.Millisecond
 
 // Shards stores windows and reads scores. [totals.Client] implements it.
 type Shards interface {
@@ -31,12 +28,13 @@ type Service struct {
 	readClock func() venueclock.Reading
 	logger    *slog.Logger
 
-	history *control.Section[history]
-	open    *control.Command[OpenRequest, Contest]
-	close   *control.Command[uint32, Contest]
+	history    *control.Section[history]
+	open       *control.Command[OpenRequest, Contest]
+	close      *control.Command[uint32, Contest]
+	markSealed *control.Command[uint32, struct{}]
 }
 
-// NewService registers the contests' section on machine. The log's leader must run [Service.SyncShards].
+// NewService registers the contests' section on machine. The log's leader must run [Service.SyncShards] and [Service.SealContests].
 func NewService(machine *control.Machine, shards Shards, readClock func() venueclock.Reading, logger *slog.Logger) *Service {
 	s := &Service{machine: machine, shards: shards, readClock: readClock, logger: logger, history: control.NewSection(machine, "contests", history{})}
 	s.open = control.NewCommand(s.history, "open", func(h history, request OpenRequest, meta control.Meta) (history, Contest, error) {
@@ -44,6 +42,9 @@ func NewService(machine *control.Machine, shards Shards, readClock func() venuec
 	})
 	s.close = control.NewCommand(s.history, "close", func(h history, id uint32, meta control.Meta) (history, Contest, error) {
 		return h.close(id, machine.Event.Get(), meta)
+	})
+	s.markSealed = control.NewCommand(s.history, "mark_sealed", func(h history, id uint32, _ control.Meta) (history, struct{}, error) {
+		return h.markSealed(id)
 	})
 	return s
 }
@@ -62,7 +63,7 @@ func (s *Service) getStatus(contest Contest) (Status, error) {
 		return Status{}, errors.New("this hub does not know the venue time yet")
 	}
 	status := Status{Contest: contest, State: contest.GetState(radio.GetFrameAt(reading.Time), currentEvent)}
-	if contest.HasEnd() && status.State != StateFinal {
+	if contest.HasEnd() && (status.State == StateScheduled || status.State == StateOpen) {
 		status.Remaining = max(0, radio.GetPlayTime(contest.EndFrame).Sub(reading.Time))
 	}
 	return status, nil
@@ -124,41 +125,4 @@ func (s *Service) ReadStanding(ctx context.Context, id uint32, limit int) (stand
 	standing.ContestResult, err = s.shards.ReadContest(ctx, contest.Event, contest.ID, limit)
 	standing.Sections = slices.SortedStableFunc(slices.Values(standing.Sections), func(a, b totals.ContestSection) int { return cmp.Compare(b.Shakes, a.Shakes) })
 	return standing, err
-}
-
-// SyncShards copies the windows to the shards until ctx ends. It starts by sending all that can still score,
-// so it needs no record of what an earlier leader sent.
-func (s *Service) SyncShards(ctx context.Context) {
-	synced := map[uint32]dedup.Contest{}
-	for {
-		contests, changed := s.history.Watch()
-		var retry <-chan time.Time
-		if contest, exists := contests.findUnsynced(synced, s.machine.Event.Get().Number); exists {
-			err := s.shards.SetContest(ctx, contest)
-			if err == nil {
-				synced[contest.ID] = contest
-				continue
-			}
-			s.logger.Debug("cannot send the contest to the shards yet", "contest", contest.ID, "error", err)
-			retry = time.After(syncRetryDelay)
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-changed:
-		case <-retry:
-		}
-	}
-}
-
-// findUnsynced returns the newest contest that can still score and differs from its synced version.
-func (h history) findUnsynced(synced map[uint32]dedup.Contest, currentEvent uint32) (dedup.Contest, bool) {
-	for _, contest := range slices.Backward(h) {
-		if contest.Event+dedup.OpenEventCount <= currentEvent {
-			break
-		} else if synced[contest.ID] != contest.Contest {
-			return contest.Contest, true
-		}
-	}
-	return dedup.Contest{}, false
 }

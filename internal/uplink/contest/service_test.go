@@ -20,8 +20,10 @@ import (
 // fixture is a service whose shards fail every other write, and whose clock the test sets.
 type fixture struct {
 	*Service
-	frame, writeCount atomic.Uint32
-	stored            chan totals.Contest
+	frame, writeCount, readCount atomic.Uint32
+	// failingRead is the number of a read that fails, or 0.
+	failingRead uint32
+	stored      chan totals.Contest
 }
 
 func (f *fixture) SetContest(ctx context.Context, contest totals.Contest) error {
@@ -36,6 +38,9 @@ func (f *fixture) SetContest(ctx context.Context, contest totals.Contest) error 
 }
 
 func (f *fixture) ReadContest(context.Context, uint32, uint32, int) (totals.ContestResult, error) {
+	if f.readCount.Add(1) == f.failingRead {
+		return totals.ContestResult{}, totals.ErrUnavailable
+	}
 	return totals.ContestResult{Sections: []totals.ContestSection{{Section: "quiet"}, {Section: "loud", ContestCounts: dedup.ContestCounts{Shakes: 9}}}}, nil
 }
 
@@ -66,9 +71,8 @@ func TestTimedContestPassesThroughItsStates(t *testing.T) {
 	if status := f.mustOpen(t, "key", 10*time.Second); status != f.mustOpen(t, "key", 10*time.Second) || status.Remaining != 10*time.Second+Lead {
 		t.Errorf("contest is %+v, and its repeated request must give the same", status)
 	}
-	const finalFrame = 1315 + (2*3100+1000+2000)*radio.FrameRate/1000
 	for frame, expected := range map[uint32]State{
-		1014: StateScheduled, 1015: StateOpen, 1314: StateOpen, 1315: StateSettling, finalFrame - 1: StateSettling, finalFrame: StateFinal,
+		1014: StateScheduled, 1015: StateOpen, 1314: StateOpen, 1315: StateSettling, 1_000_000: StateSettling,
 	} {
 		f.frame.Store(frame)
 		if standing, err := f.ReadStanding(t.Context(), Latest, 1); err != nil || standing.State != expected || standing.Sections[0].Section != "loud" {
@@ -104,7 +108,7 @@ func TestOnlyOneContestIsOpenAndAnEventEndsIt(t *testing.T) {
 	if status := f.mustOpen(t, "", 0); status.ID != 3 || status.Event != 2 {
 		t.Errorf("first contest of event 2 is %+v", status)
 	}
-	if earlier, err := f.List(ctx, 1); err != nil || len(earlier) != 2 || earlier[1].State != StateFinal {
+	if earlier, err := f.List(ctx, 1); err != nil || len(earlier) != 2 || earlier[1].State != StateSettling {
 		t.Errorf("contests of event 1 are %+v, %v", earlier, err)
 	}
 }
@@ -122,5 +126,22 @@ func TestLeaderSendsEachWindowUntilTheShardsHaveIt(t *testing.T) {
 	}
 	if stored := <-f.stored; stored.EndFrame != 2015 {
 		t.Errorf("shards got %+v, expected end frame 2015", stored)
+	}
+}
+
+func TestContestIsFinalOnlyAfterStableReadsAndItsSeal(t *testing.T) {
+	f := newFixture(t)
+	f.failingRead = 3
+	f.mustOpen(t, "", time.Second)
+	f.frame.Store(2000)
+	go f.SealContests(t.Context())
+	if stored := <-f.stored; !stored.IsSealed || f.readCount.Load() < f.failingRead+stableProbeCount {
+		t.Errorf("shards got %+v after %d reads, expected a seal after %d that follow the failure", stored, f.readCount.Load(), stableProbeCount)
+	}
+	for contests, changed := f.history.Watch(); !contests[0].IsSealed; contests, changed = f.history.Watch() {
+		<-changed
+	}
+	if statuses, err := f.List(t.Context(), 1); err != nil || statuses[0].State != StateFinal {
+		t.Errorf("contests are %+v, %v, expected a final one", statuses, err)
 	}
 }

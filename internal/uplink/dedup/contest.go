@@ -33,8 +33,8 @@ type Contest struct {
 	// The window is the frames from StartFrame up to, but not including, EndFrame.
 	// A later command for the same contest can only lower EndFrame.
 	StartFrame, EndFrame uint32
-	// SettleFrameCount is how long after EndFrame a report may be sent and still score. It makes the result final.
-	SettleFrameCount uint32
+	// IsSealed stops the scoring for good, which makes the result final.
+	IsSealed bool
 }
 
 // ContestCounts are the sums of a contest, or of one section in it.
@@ -72,7 +72,7 @@ func (s *State) applyContest(contest *Contest) error {
 		return fmt.Errorf("contest is in event %d, but the current event is %d", contest.Event, s.currentEvent)
 	}
 	if known := event.findContest(contest.ID); known != nil {
-		known.EndFrame = min(known.EndFrame, contest.EndFrame)
+		known.EndFrame, known.IsSealed = min(known.EndFrame, contest.EndFrame), known.IsSealed || contest.IsSealed
 		return nil
 	}
 	if len(event.contests) == MaxContestCount {
@@ -104,7 +104,7 @@ func (e *eventState) scoreShakes(index int32, previous, current Telemetry, incre
 	for position := range e.contests {
 		contest := &e.contests[position]
 		overlapEnd := min(end, uint64(contest.EndFrame))
-		if overlapEnd <= max(start, uint64(contest.StartFrame)) || end > uint64(contest.EndFrame)+uint64(contest.SettleFrameCount) {
+		if contest.IsSealed || overlapEnd <= max(start, uint64(contest.StartFrame)) {
 			continue
 		}
 		section, score := extendTo(&contest.Sections, e.bands[index].section), extendTo(&contest.Scores, index)

@@ -15,7 +15,7 @@ func newTimedReport(bandID, sequence, frame, shakes uint32) radio.Report {
 
 func setContest(t *testing.T, state *State, contestID, startFrame, endFrame uint32) {
 	t.Helper()
-	mustApplyCommand(t, state, FirstEvent, Command{Contest: &Contest{contestID, FirstEvent, startFrame, endFrame, 300}})
+	mustApplyCommand(t, state, FirstEvent, Command{Contest: &Contest{contestID, FirstEvent, startFrame, endFrame, false}})
 }
 
 func getContest(t *testing.T, state *State, contestID uint32, limit int) (sums ContestCounts, leaders []Band) {
@@ -38,21 +38,21 @@ func TestContestGetsItsShareOfEachIncrease(t *testing.T) {
 		reports          []radio.Report
 		shakes, excluded uint64
 	}{
-		"inside":                         {[]radio.Report{at(1, 1000, 100), at(2, 1090, 130)}, 30, 0},
-		"before and after":               {[]radio.Report{at(1, 900, 0), at(2, 1000, 30), at(3, 1300, 30), at(4, 1390, 60)}, 0, 0},
-		"sent after the result is final": {[]radio.Report{at(1, 1240, 0), at(2, 1601, 30)}, 0, 0},
-		"across the start":               {[]radio.Report{at(1, 940, 0), at(2, 1030, 30)}, 10, 0},
-		"across the end":                 {[]radio.Report{at(1, 1240, 0), at(2, 1330, 30)}, 20, 0},
-		"saved up in a dead zone":        {[]radio.Report{at(1, 100, 0), at(12, 1100, 400)}, 40, 0},
-		"duplicated and reordered":       {[]radio.Report{at(1, 1000, 0), at(3, 1180, 60), at(2, 1090, 30), at(3, 1180, 60)}, 60, 0},
-		"first report of the event":      {[]radio.Report{at(9, 1100, 400)}, 0, 0},
-		"band without a clock":           {[]radio.Report{at(1, 1000, 0), at(2, 0, 10), at(3, 1180, 20), at(4, 1270, 25)}, 5, 0},
-		"reboot":                         {[]radio.Report{at(1, 1000, 500), rebooted}, 8, 0},
-		"taken off and put on again":     {[]radio.Report{at(1, 1000, 0), unworn, at(3, 1180, 50), at(4, 1270, 55)}, 5, 50},
-		"highest possible rate":          {[]radio.Report{at(1, 1000, 0), at(2, 1090, 46)}, 46, 0},
-		"impossible rate":                {[]radio.Report{at(1, 1000, 0), at(2, 1090, 47)}, 0, 47},
-		"same period twice":              {[]radio.Report{at(1, 1000, 0), at(2, 1090, 40), at(3, 1000, 40), at(4, 1090, 80)}, 40, 40},
-		"clock stepped back":             {[]radio.Report{at(1, 1200, 0), at(2, 1100, 1000)}, 0, 1000},
+		"inside":                                {[]radio.Report{at(1, 1000, 100), at(2, 1090, 130)}, 30, 0},
+		"before and after":                      {[]radio.Report{at(1, 900, 0), at(2, 1000, 30), at(3, 1300, 30), at(4, 1390, 60)}, 0, 0},
+		"backlog after an outage, newest first": {[]radio.Report{at(1, 1000, 0), at(9, 1900, 300), at(3, 1180, 60), at(2, 1090, 30)}, 100, 0},
+		"across the start":                      {[]radio.Report{at(1, 940, 0), at(2, 1030, 30)}, 10, 0},
+		"across the end":                        {[]radio.Report{at(1, 1240, 0), at(2, 1330, 30)}, 20, 0},
+		"saved up in a dead zone":               {[]radio.Report{at(1, 100, 0), at(12, 1100, 400)}, 40, 0},
+		"duplicated and reordered":              {[]radio.Report{at(1, 1000, 0), at(3, 1180, 60), at(2, 1090, 30), at(3, 1180, 60)}, 60, 0},
+		"first report of the event":             {[]radio.Report{at(9, 1100, 400)}, 0, 0},
+		"band without a clock":                  {[]radio.Report{at(1, 1000, 0), at(2, 0, 10), at(3, 1180, 20), at(4, 1270, 25)}, 5, 0},
+		"reboot":                                {[]radio.Report{at(1, 1000, 500), rebooted}, 8, 0},
+		"taken off and put on again":            {[]radio.Report{at(1, 1000, 0), unworn, at(3, 1180, 50), at(4, 1270, 55)}, 5, 50},
+		"highest possible rate":                 {[]radio.Report{at(1, 1000, 0), at(2, 1090, 46)}, 46, 0},
+		"impossible rate":                       {[]radio.Report{at(1, 1000, 0), at(2, 1090, 47)}, 0, 47},
+		"same period twice":                     {[]radio.Report{at(1, 1000, 0), at(2, 1090, 40), at(3, 1000, 40), at(4, 1090, 80)}, 40, 40},
+		"clock stepped back":                    {[]radio.Report{at(1, 1200, 0), at(2, 1100, 1000)}, 0, 1000},
 	} {
 		t.Run(name, func(t *testing.T) {
 			state, withoutContest := NewState(), NewState()
@@ -82,6 +82,18 @@ func TestParticipantsAreTheBandsWornDuringTheWindow(t *testing.T) {
 	}
 	if sums, leaders := getContest(t, state, 1, 5); sums != (ContestCounts{Shakes: 2, Participants: 2}) || len(leaders) != 1 || leaders[0].Shakes != 2 {
 		t.Errorf("contest has %+v and leaders %+v", sums, leaders)
+	}
+}
+
+func TestSealedContestNeverChanges(t *testing.T) {
+	state := NewState()
+	setContest(t, state, 1, 1000, 1300)
+	applyReports(t, state, newTimedReport(7, 1, 1000, 0), newTimedReport(7, 2, 1090, 30))
+	mustApplyCommand(t, state, FirstEvent, Command{Contest: &Contest{1, FirstEvent, 1000, 1300, true}})
+	setContest(t, state, 1, 1000, 1300) // A delayed duplicate does not unseal it.
+	applyReports(t, state, newTimedReport(7, 3, 1180, 60), newTimedReport(8, 1, 1000, 0), newTimedReport(8, 2, 1090, 40))
+	if sums, _ := getContest(t, state, 1, 0); sums != (ContestCounts{Shakes: 30, Participants: 1}) {
+		t.Errorf("contest has %+v, expected what it had when it was sealed", sums)
 	}
 }
 
