@@ -46,7 +46,31 @@ Arena with its full report load, 365 universes at 44 Hz, 451 frames a run, two r
 | Primary paused for 4 s | 123.9, 123.4 | 144.7, 144.0 | 0, 0 | 67, 31 |
 | Standby killed, restarted after 4 s | 124.3, 123.7 | 143.1, 143.5 | 0, 0 | 42, 37 |
 
-No run lost a packet or mixed two source frames. The repeats occur without a fault too; I did not establish whether the sender or a hub stalled. One run passed 150 ms by 0.2.
+No run lost a packet or mixed two source frames. The repeats occur without a fault too, and one run passed 150 ms by 0.2.
+
+## The repeated frames
+
+The benchmark took the age of whatever each frame showed, so a sender that paused for 40 ms counted as a repeat and as 150 ms of latency, although the picture was right.
+It now logs the sender's gap at each repeat, and times every *source* frame to the first output that shows it or a later one. That is stricter on the system: skipped source frames count too.
+
+In eight runs, 7 of 8 repeats followed a gap of 35 to 66 ms in the sender, which shares its cores with the arena. The other was real, and took 171 ms: during a run in which the primary was down,
+hub 2 had no picture 20 ms after the sample, and chose the previous one with 29 ms still to go before the hand-off. I did not establish which end stalled.
+
+| Option | Verdict |
+|---|---|
+| Always wait 40 ms | A hub that fails or a link that stays slow would leave 9 ms to render and deliver every frame |
+| Sample earlier | Adds latency to every frame, and only 4.7 ms are spare |
+| Wait 40 ms only for the first frame without any picture | Chosen. If it then misses the hand-off, bands hold their colour, as in a repeat |
+
+Hubs also stop waiting for a primary that has missed three frames, which returns those 20 ms to the feeds. In twelve runs afterwards, three of each case, latency was 112.1 to 146.0 ms,
+all 7 repeats were gaps of the sender, and no gateway missed a packet. A stall that occurred once in eight runs can easily be absent from twelve, so the evidence for the fix is `TestWaitForDelayedPictures`.
+The range exceeds the 33.3 ms of the design by up to 0.6, because the sender's timestamp precedes its system call.
+
+## A frame torn by a pause
+
+An audit paused an input hub for 1.6 s, and found one frame on it that mixed two synchronised source frames. The sockets had filled at different moments, so the backlog had synchronisation packets
+without all of their data. The picture was marked partial, but a hub uses its own while the other's relay is still catching up. After a stall, a hub now keeps its last picture until two more synchronisation
+packets have arrived. A datagram that the network loses still leaves its universe a frame behind: sources may send only what changed, so the loss shows only with that universe's next packet.
 
 ## Commands
 
