@@ -87,7 +87,10 @@ func (o contestOperations) closeContest(ctx context.Context, input *closeContest
 }
 
 func (o contestOperations) listContests(ctx context.Context, input *EventQuery) (*Response[client.ContestList], error) {
-	event, err := o.resolveEvent(ctx, input.Event)
+	if err := o.machine.ReadBarrier(ctx); err != nil {
+		return nil, err
+	}
+	event, err := o.resolveEvent(ctx, input.Event, o.machine.GetNewestEvent)
 	if err != nil {
 		return nil, err
 	}
@@ -108,10 +111,10 @@ func (o contestOperations) readStanding(ctx context.Context, path ContestPath, l
 	if err != nil {
 		return described, err
 	}
-	_, seats, err := o.prepareBandRead(ctx, standing.Event)
+	err = o.waitForSeats(ctx)
 	described = client.ContestStanding{
 		Contest: describeContest(standing.Status), ContestScores: describeScores(standing.ContestCounts),
-		Entries: describeLeaders(standing.Leaders, seats), Sections: make([]client.ContestSection, len(standing.Sections)),
+		Entries: describeLeaders(standing.Leaders, o.seating), Sections: make([]client.ContestSection, len(standing.Sections)),
 	}
 	for index, section := range standing.Sections {
 		described.Sections[index] = client.ContestSection{Section: section.Section, ContestScores: describeScores(section.ContestCounts)}

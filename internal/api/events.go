@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -22,7 +23,12 @@ func (s *Server) AddEventOperations(reader TotalsReader) {
 	Register(s, Operation{Route: "POST /v1/events", ID: "startEvent", Summary: "Start the next event", Status: http.StatusCreated},
 		func(ctx context.Context, input *startEventInput) (*Response[client.Event], error) {
 			number, err := s.machine.StartEvent(ctx, input.IdempotencyKey, control.EventRequest(input.Body))
-			return NewResponse(client.Event{Number: number, Name: input.Body.Name}), err
+			if err != nil {
+				return nil, err
+			} else if err := reader.AdvanceEvent(ctx, number); err != nil {
+				return nil, fmt.Errorf("event %d has started, but not every shard has it; repeat the request with its idempotency key: %w", number, err)
+			}
+			return NewResponse(client.Event{Number: number, Name: input.Body.Name}), nil
 		})
 
 	Register(s, Operation{Route: "GET /v1/sections.csv", ID: "exportSections", Summary: "Export an event's section totals", ContentType: csvType},

@@ -22,17 +22,20 @@ func (o totalsOperations) addExportOperation() {
 	Register(o.Server, Operation{
 		Route: "GET /v1/bands.csv", ID: "exportBands", Summary: "Export every band that has reported", ContentType: csvType, Class: ClassBulk,
 	}, func(ctx context.Context, input *exportInput) (*huma.StreamResponse, error) {
-		event, bindings, err := o.prepareBandRead(ctx, input.Event)
+		sums, err := o.readTotals(ctx, input.Event) // It fixes the event before the first row is sent.
+		if err == nil {
+			err = o.waitForSeats(ctx)
+		}
 		if err != nil {
 			return nil, err
 		}
-		if err := o.checkSections(event, input.Sections); err != nil {
+		if err := o.checkSections(sums.Event, input.Sections); err != nil {
 			return nil, err
 		}
 		return o.newCSVResponse(bandColumns, func(writeRow func(...string) error) error {
-			return o.reader.ExportBands(ctx, event, input.Sections, func(bands []totals.Band) error {
+			return o.reader.ExportBands(ctx, sums.Event, input.Sections, func(bands []totals.Band) error {
 				for _, band := range bands {
-					b := describeBand(band, bindings)
+					b := describeBand(band, o.seating)
 					err := writeRow(formatNumber(b.BandID), b.Section, b.Row, b.Seat, formatNumber(b.Shakes), formatNumber(b.Reports),
 						strconv.FormatBool(b.IsWorn), formatNumber(b.BatteryPercent), formatNumber(b.BootCount), formatNumber(b.Sequence))
 					if err != nil {
@@ -46,9 +49,9 @@ func (o totalsOperations) addExportOperation() {
 }
 
 // checkSections refuses a section in which no band can be. An earlier event may have had any.
-func (s *Server) checkSections(event uint32, sections []string) error {
-	loaded := s.machine.LoadedVenue.Get()
-	if loaded == nil || event != s.machine.GetNewestEvent() {
+func (o totalsOperations) checkSections(event uint32, sections []string) error {
+	loaded := o.machine.LoadedVenue.Get()
+	if loaded == nil || event != o.getNewestEvent() {
 		return nil
 	}
 	for _, section := range sections {

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -19,6 +18,8 @@ type TotalsReader interface {
 	ReadLeaderboard(ctx context.Context, event uint32, limit int) ([]totals.Band, error)
 	ReadBands(ctx context.Context, event uint32, bandIDs []uint32) ([]totals.Band, error)
 	ExportBands(ctx context.Context, event uint32, sections []string, visit func([]totals.Band) error) error
+	GetShardEvent() uint32
+	AdvanceEvent(ctx context.Context, event uint32) error
 }
 
 // EventQuery is embedded in the input of an operation that reads one event.
@@ -61,26 +62,12 @@ func (s *Server) AddTotalsOperations(reader TotalsReader) {
 	o.addStreamOperations()
 }
 
-// resolveEvent replaces [client.CurrentEvent] with its number, and refuses an event that has not started.
-func (s *Server) resolveEvent(ctx context.Context, event uint32) (uint32, error) {
-	if event > s.machine.GetNewestEvent() { // Another hub may just have acknowledged its start.
-		if err := s.machine.ReadBarrier(ctx); err != nil {
-			return 0, err
-		}
-	}
-	current := s.machine.GetNewestEvent()
-	if event > current {
-		return 0, huma.Error404NotFound(fmt.Sprintf("event %d does not exist; the current event is %d", event, current))
-	}
-	return cmp.Or(event, current), nil
-}
-
-func (o totalsOperations) readTotals(ctx context.Context, event uint32) (client.Totals, error) {
-	event, err := o.resolveEvent(ctx, event)
-	if err != nil {
-		return client.Totals{}, err
-	}
-	sums, err := o.reader.ReadTotals(ctx, event)
+func (o totalsOperations) readTotals(ctx context.Context, requestedEvent uint32) (client.Totals, error) {
+	var sums totals.Totals
+	event, err := o.readEventOfAllShards(ctx, requestedEvent, func(event uint32) (err error) {
+		sums, err = o.reader.ReadTotals(ctx, event)
+		return err
+	})
 	result := client.Totals{
 		Event: event, Shakes: sums.Shakes, Reports: sums.Reports, Dropped: sums.Dropped, Refused: sums.Refused,
 		BandsSeen: sums.BandsSeen, Worn: sums.Worn, LowBattery: sums.LowBattery,
@@ -92,25 +79,39 @@ func (o totalsOperations) readTotals(ctx context.Context, event uint32) (client.
 	return result, err
 }
 
-// prepareBandRead returns the event's number, and the bindings once they have the bands' seats.
-func (s *Server) prepareBandRead(ctx context.Context, event uint32) (uint32, *seating.Service, error) {
-	event, err := s.resolveEvent(ctx, event)
-	if err == nil && s.machine.Venue.Get().Version != 0 {
-		err = s.seating.WaitForTable(ctx)
+// waitForSeats returns once the bindings have the bands' seats.
+func (s *Server) waitForSeats(ctx context.Context) error {
+	if s.machine.Venue.Get().Version == 0 {
+		return nil
 	}
-	return event, s.seating, err
+	return s.seating.WaitForTable(ctx)
+}
+
+// readBands returns the number of the requested event, and those of bandIDs that have reported in it.
+func (o totalsOperations) readBands(ctx context.Context, requestedEvent uint32, bandIDs []uint32) (event uint32, bands []totals.Band, err error) {
+	if err := o.waitForSeats(ctx); err != nil {
+		return 0, nil, err
+	}
+	event, err = o.readEvent(ctx, requestedEvent, func(event uint32) (err error) {
+		bands, err = o.reader.ReadBands(ctx, event, bandIDs)
+		return err
+	})
+	return event, bands, err
 }
 
 func (o totalsOperations) getLeaderboard(ctx context.Context, input *leaderboardInput) (*Response[client.Leaderboard], error) {
 	if input.Limit > totals.MaxLeaderboardSize {
 		return nil, huma.Error422UnprocessableEntity(fmt.Sprintf("limit is %d, expected at most %d", input.Limit, totals.MaxLeaderboardSize))
 	}
-	event, bindings, err := o.prepareBandRead(ctx, input.Event)
-	if err != nil {
+	if err := o.waitForSeats(ctx); err != nil {
 		return nil, err
 	}
-	bands, err := o.reader.ReadLeaderboard(ctx, event, input.Limit)
-	return NewResponse(client.Leaderboard{Event: event, Entries: describeLeaders(bands, bindings)}), err
+	var bands []totals.Band
+	event, err := o.readEventOfAllShards(ctx, input.Event, func(event uint32) (err error) {
+		bands, err = o.reader.ReadLeaderboard(ctx, event, input.Limit)
+		return err
+	})
+	return NewResponse(client.Leaderboard{Event: event, Entries: describeLeaders(bands, o.seating)}), err
 }
 
 func describeLeaders(bands []totals.Band, bindings *seating.Service) []client.LeaderboardEntry {
@@ -123,31 +124,23 @@ func describeLeaders(bands []totals.Band, bindings *seating.Service) []client.Le
 }
 
 func (o totalsOperations) getBand(ctx context.Context, input *bandInput) (*Response[client.Band], error) {
-	event, bindings, err := o.prepareBandRead(ctx, input.Event)
-	if err != nil {
-		return nil, err
-	}
-	bands, err := o.reader.ReadBands(ctx, event, []uint32{input.BandID})
+	event, bands, err := o.readBands(ctx, input.Event, []uint32{input.BandID})
 	if err != nil {
 		return nil, err
 	} else if len(bands) > 0 {
-		return NewResponse(describeBand(bands[0], bindings)), nil
+		return NewResponse(describeBand(bands[0], o.seating)), nil
 	}
-	if seat, isSeated := bindings.FindLocation(input.BandID); isSeated {
+	if seat, isSeated := o.seating.FindLocation(input.BandID); isSeated {
 		return NewResponse(client.Band{BandID: input.BandID, Section: seat.Section, Row: seat.Row, Seat: seat.Seat}), nil
 	}
 	return nil, huma.Error404NotFound(fmt.Sprintf("band %d has no seat and has not reported in event %d", input.BandID, event))
 }
 
 func (o totalsOperations) queryBands(ctx context.Context, input *bandQueryInput) (*Response[client.BandList], error) {
-	event, bindings, err := o.prepareBandRead(ctx, input.Event)
-	if err != nil {
-		return nil, err
-	}
-	bands, err := o.reader.ReadBands(ctx, event, slices.Compact(slices.Sorted(slices.Values(input.Body.BandIDs))))
+	_, bands, err := o.readBands(ctx, input.Event, slices.Compact(slices.Sorted(slices.Values(input.Body.BandIDs))))
 	list := client.BandList{Bands: make([]client.Band, len(bands))}
 	for index, band := range bands {
-		list.Bands[index] = describeBand(band, bindings)
+		list.Bands[index] = describeBand(band, o.seating)
 	}
 	return NewResponse(list), err
 }

@@ -19,6 +19,8 @@ type fakeShards struct {
 	mutex  sync.Mutex
 	shakes uint64
 	bands  []totals.Band
+	// event is the shards' own. repliedEvent is its value at the last read, which asked for readEvent.
+	event, repliedEvent, readEvent uint32
 	// err fails every read, and an export after its bands.
 	err error
 }
@@ -29,9 +31,37 @@ func (f *fakeShards) setError(err error) {
 	f.err = err
 }
 
-func (f *fakeShards) ReadTotals(context.Context, uint32) (totals.Totals, error) {
+func (f *fakeShards) setEvent(event uint32) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	f.event = event
+}
+
+func (f *fakeShards) getEvents() (event, readEvent uint32) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.event, f.readEvent
+}
+
+func (f *fakeShards) GetShardEvent() uint32 {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.repliedEvent
+}
+
+func (f *fakeShards) AdvanceEvent(_ context.Context, event uint32) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.err == nil {
+		f.event = max(f.event, event)
+	}
+	return f.err
+}
+
+func (f *fakeShards) ReadTotals(_ context.Context, event uint32) (totals.Totals, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.repliedEvent, f.readEvent = f.event, event
 	var result totals.Totals
 	if f.err == nil {
 		f.shakes++
@@ -40,22 +70,23 @@ func (f *fakeShards) ReadTotals(context.Context, uint32) (totals.Totals, error) 
 	return result, f.err
 }
 
-func (f *fakeShards) selectBands(isSelected func(totals.Band) bool) ([]totals.Band, error) {
+func (f *fakeShards) selectBands(event uint32, isSelected func(totals.Band) bool) ([]totals.Band, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	f.repliedEvent, f.readEvent = f.event, event
 	return slices.DeleteFunc(slices.Clone(f.bands), func(band totals.Band) bool { return !isSelected(band) }), f.err
 }
 
-func (f *fakeShards) ReadLeaderboard(context.Context, uint32, int) ([]totals.Band, error) {
-	return f.selectBands(func(totals.Band) bool { return true })
+func (f *fakeShards) ReadLeaderboard(_ context.Context, event uint32, _ int) ([]totals.Band, error) {
+	return f.selectBands(event, func(totals.Band) bool { return true })
 }
 
-func (f *fakeShards) ReadBands(_ context.Context, _ uint32, bandIDs []uint32) ([]totals.Band, error) {
-	return f.selectBands(func(band totals.Band) bool { return slices.Contains(bandIDs, band.BandID) })
+func (f *fakeShards) ReadBands(_ context.Context, event uint32, bandIDs []uint32) ([]totals.Band, error) {
+	return f.selectBands(event, func(band totals.Band) bool { return slices.Contains(bandIDs, band.BandID) })
 }
 
-func (f *fakeShards) ExportBands(_ context.Context, _ uint32, sections []string, visit func([]totals.Band) error) error {
-	bands, err := f.selectBands(func(band totals.Band) bool { return len(sections) == 0 || slices.Contains(sections, band.Section) })
+func (f *fakeShards) ExportBands(_ context.Context, event uint32, sections []string, visit func([]totals.Band) error) error {
+	bands, err := f.selectBands(event, func(band totals.Band) bool { return len(sections) == 0 || slices.Contains(sections, band.Section) })
 	return errors.Join(visit(bands), err)
 }
 
@@ -66,7 +97,7 @@ func newTotalsServer(t *testing.T) (*testServer, *fakeShards) {
 		{BandID: 4_000_000_000, Section: "unbound", Shakes: 1},
 	}}
 	shards.bands[0].IsWorn, shards.bands[0].BatteryPercent = true, 80
-	s := newTestServer(t, func(s *Server) { s.AddTotalsOperations(shards) })
+	s := newTestServer(t, func(s *Server) { s.AddTotalsOperations(shards); s.AddEventOperations(shards) })
 	if _, err := s.client.PutVenue(t.Context(), client.VenueRequest{SeatsCSV: testSeatsCSV, GatewaysCSV: testGatewaysCSV}); err != nil {
 		t.Fatal(err)
 	}

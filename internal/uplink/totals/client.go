@@ -70,11 +70,13 @@ type Client struct {
 
 	mutex  sync.Mutex
 	routes map[int]shardRoute
+	// shardEvents has the newest event that each shard has named.
+	shardEvents map[int]uint32
 }
 
 // NewClient returns a client of the shards that getView lists.
 func NewClient(endpoint *transport.Endpoint, getView func() *control.View) *Client {
-	c := &Client{getView: getView, routes: map[int]shardRoute{}}
+	c := &Client{getView: getView, routes: map[int]shardRoute{}, shardEvents: map[int]uint32{}}
 	streams := &streamSet{endpoint: endpoint, streams: map[streamKey]*stream{}}
 	c.call = func(ctx context.Context, aggregator config.Name, isBulk bool, requests []shardRequest) ([]shardReply, error) {
 		member, exists := getView().GetMember(aggregator)

@@ -149,6 +149,7 @@ func (c *Client) handleResult(result attemptResult, pending map[int]*pendingShar
 		}
 		reply.SectionTable = cmp.Or(reply.SectionTable, shard.table)
 		c.updateRoute(request.Shard, shardRoute{cmp.Or(reply.Leader, result.aggregator), reply.SectionTable})
+		c.observeShardEvent(request.Shard, reply.CurrentEvent)
 		replies[request.Shard] = reply
 		delete(pending, request.Shard)
 	}

@@ -86,4 +86,6 @@ type shardReply struct {
 	// IsStaleBase is the command's rejection with dedup.ErrStaleBase.
 	IsStaleBase     bool                  `cbor:"6,keyasint,omitempty"`
 	ContestSections []dedup.ContestCounts `cbor:"7,keyasint,omitempty"`
+	// CurrentEvent is an event that the shard has reached. In the reply to a read, it is the newest.
+	CurrentEvent uint32 `cbor:"8,keyasint,omitempty"`
 }

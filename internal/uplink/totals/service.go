@@ -75,17 +75,18 @@ func submitCommand(ctx context.Context, replicas replica.Shards, request shardRe
 	if request.Command == nil {
 		return shardReply{Failure: "request has no command"}
 	}
-	switch err := replica.Submit(ctx, replicas, request.Shard, *request.Command); {
+	switch err := replica.Submit(ctx, shardsAtEvent{replicas, request.Event}, request.Shard, *request.Command); {
 	case errors.Is(err, dedup.ErrStaleBase):
 		return shardReply{IsStaleBase: true}
 	case err != nil:
 		return shardReply{Failure: err.Error()}
 	default:
-		return shardReply{}
+		return shardReply{CurrentEvent: request.Event}
 	}
 }
 
 func readState(state *dedup.State, request shardRequest) (reply shardReply) {
+	reply.CurrentEvent = state.GetCurrentEvent()
 	if table := state.GetSectionTable(); table.Digest != request.SectionDigest {
 		reply.SectionTable = table
 	}
