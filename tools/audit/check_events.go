@@ -5,11 +5,11 @@ import (
 	"sort"
 )
 
-// checkCurrentEvent: maxTotalsLag after an event has started, no hub gives an earlier one as the current event.
+// checkCurrentEvent: once the start of an event is acknowledged, no hub gives an earlier one as the current event.
 func checkCurrentEvent(h history, r *result) {
 	starts := h.getCommands("event").filter(operation.isSuccess)
 	for _, read := range h.getSuccesses("totals", "stream", "leaderboard") {
-		index := sort.Search(len(starts), func(i int) bool { return starts[i].End+maxTotalsLag >= read.Start }) - 1
+		index := sort.Search(len(starts), func(i int) bool { return starts[i].End >= read.Start }) - 1
 		if index >= 0 && getQueryEvent(read.Path) == 0 {
 			r.assert(decodeJSON[totals](read.Response).Event >= decodeJSON[event](starts[index].Response).Number, "%v, then %v", starts[index], read)
 		}
