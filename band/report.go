@@ -77,7 +77,7 @@ func (b *Band) GetReportInterval() time.Duration {
 // slot after now, for a positive interval that is normally GetReportInterval.
 // A locked band's slot derives from its ID and venue time. Any other band
 // derives it from its ID and boot count, so bands that boot together spread over
-// the whole interval.
+// the whole interval. Call it again when a beacon shortens the interval.
 func (b *Band) GetNextReportTime(now radio.LocalTime, interval time.Duration) radio.LocalTime {
 	after := now
 	if b.reporter.hasReported {

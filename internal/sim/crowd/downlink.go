@@ -130,7 +130,11 @@ func (p *population) deliverBeacon(c *cell, d *delivery, receivers medium.Mask) 
 		if target.hasDueTimer(now) {
 			p.runTimers(c.firstBand+offset, now)
 		}
+		interval := target.firmware.GetReportInterval()
 		target.firmware.ReceiveBeacon(now, &d.beacon)
+		if target.firmware.GetReportInterval() < interval {
+			p.advanceReport(c.firstBand+offset, now)
+		}
 	}
 }
 

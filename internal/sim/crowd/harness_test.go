@@ -48,9 +48,11 @@ type harness struct {
 	nextFrame    uint32
 	pending      []*radiolink.Packet
 	// hopDelay is added to the arrival of every packet.
-	hopDelay     time.Duration
-	hasNoBeacons bool
-	tapped       []radiolink.OutcomeBatch
+	hopDelay       time.Duration
+	hasNoBeacons   bool
+	mode           radio.Mode
+	controlVersion uint32
+	tapped         []radiolink.OutcomeBatch
 
 	subscription radiolink.TileSet
 	copies       map[int][]radio.RawReport
@@ -125,6 +127,7 @@ func (h *harness) transmitFrame(frame uint32) {
 	for gateway := int(frame % testBeaconPeriod); gateway < len(h.population.venue.Gateways) && !h.hasNoBeacons; gateway += testBeaconPeriod {
 		at := start.Add(time.Duration(gateway/testBeaconPeriod) * 500 * time.Microsecond)
 		beacon := radio.Beacon{Gateway: uint16(gateway), Epoch: 1, Time: at, Error: 100 * time.Microsecond, ProbeCount: uint16(frame), IsProbing: true, Event: 1}
+		beacon.Mode, beacon.ControlVersion = h.mode, h.controlVersion
 		h.transmit(gateway, int64(at), radio.AppendBeacon(nil, key, &beacon))
 	}
 	for tile, seats := range h.tiling.Tiles {

@@ -54,6 +54,13 @@ func (p *population) scheduleReport(index int, now radio.LocalTime) {
 	d.nextReportAt = d.firmware.GetNextReportTime(now, p.getReportInterval(index))
 }
 
+// advanceReport moves a band's report timer to its first slot in a shorter interval, if that is earlier.
+func (p *population) advanceReport(index int, now radio.LocalTime) {
+	if d := &p.devices[index]; d.nextReportAt != band.Never {
+		d.nextReportAt = min(d.nextReportAt, d.firmware.GetNextReportTime(now, p.getReportInterval(index)))
+	}
+}
+
 // fireReportTimer sends or skips one band's report, and schedules the next.
 func (p *population) fireReportTimer(index int) {
 	d := &p.devices[index]
