@@ -140,11 +140,11 @@ func (s *Store) loadClip(ctx context.Context, hash control.Hash) error {
 			return err
 		}
 	}
-	s.keepClip(hash, clip)
+	s.retainClip(hash, clip)
 	return nil
 }
 
-func (s *Store) keepClip(hash control.Hash, clip *media.Clip) {
+func (s *Store) retainClip(hash control.Hash, clip *media.Clip) {
 	if len(clip.GetBytes()) >= largeClipSize {
 		debug.FreeOSMemory() // The copies of the transfer are garbage now, and would otherwise set the next heap limit.
 	}

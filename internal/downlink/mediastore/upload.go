@@ -50,7 +50,7 @@ func (s *Store) AddFile(ctx context.Context, idempotencyKey, name string, file i
 	if err != nil {
 		return show.MediaItem{}, err
 	}
-	s.keepClip(hash, clip)
+	s.retainClip(hash, clip)
 	s.loadOnAllHubs(ctx, upload, hash, len(clip.GetBytes()))
 	return s.playback.AddMedia(ctx, idempotencyKey, show.NewMediaItem(name, hash, clip))
 }

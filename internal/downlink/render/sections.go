@@ -27,7 +27,7 @@ func (s sectionColors) setColor(section string, c color) {
 	}
 }
 
-func (s sectionColors) shade(seats []int32, rgb []byte) {
+func (s sectionColors) shadeSeats(seats []int32, rgb []byte) {
 	for i, seat := range seats {
 		setColor(rgb, i, s.colors[s.geometry.seats[seat].section])
 	}
@@ -56,7 +56,7 @@ func newLeaderboard(g *geometry, params *show.Params) effect {
 				sections.setColor(name, mixColors(background, foreground, show.Level(level)))
 			}
 		}
-		return sections.shade
+		return sections.shadeSeats
 	}
 }
 
@@ -69,6 +69,6 @@ func newChase(g *geometry, params *show.Params) effect {
 		// Half a frame keeps a cycle that ends exactly on a frame from being rounded to the next.
 		cycle := (speed.getPhase(at.elapsed) + speed.getPhase(1)/2) >> coordinateBits
 		sections.colors[cycle%uint64(len(sections.colors))] = foreground
-		return sections.shade
+		return sections.shadeSeats
 	}
 }

@@ -49,7 +49,7 @@ func newWinner(g *geometry, params *show.Params) effect {
 		if params.Target == show.TargetSection {
 			sections := newSectionColors(g, background)
 			sections.setColor(at.standings.WinnerSection, getPulseColor(foreground, at.elapsed))
-			return sections.shade
+			return sections.shadeSeats
 		}
 		winner := getOrDefault(at.standings.WinnerSeat, -1)
 		if winner < 0 || int(winner) >= len(g.seats) {
