@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/serinth-live/serinth/client"
+	"github.com/serinth-live/serinth/internal/async"
 	"github.com/serinth-live/serinth/internal/control"
 	"github.com/serinth-live/serinth/internal/downlink/media"
 	"github.com/serinth-live/serinth/internal/downlink/show"
@@ -96,12 +97,7 @@ func uploadClip(cmd *cobra.Command, api *client.Client, name string, clip *media
 func showUploadProgress(ctx context.Context, api *client.Client, name string, bar *progressBar) {
 	defer bar.clear()
 	bar.draw(name+": uploading", 0)
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(uploadPollInterval):
-		}
+	for async.Sleep(ctx, uploadPollInterval) == nil {
 		library, _ := api.ListMedia(ctx) // The upload itself reports any failure.
 		for _, upload := range library.Uploads {
 			if upload.Name == name {

@@ -4,10 +4,10 @@ import (
 	"context"
 	"os"
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
+	"github.com/serinth-live/serinth/internal/async/asynctest"
 	"github.com/serinth-live/serinth/internal/control"
 	"github.com/serinth-live/serinth/internal/transport/transporttest"
 	"github.com/serinth-live/serinth/internal/uplink/dedup"
@@ -21,33 +21,20 @@ func encodeReport(masterKey radio.Key, bandID, sequence, frame, shakes uint32) [
 	return radio.AppendReport(nil, radio.DeriveBandKey(masterKey, bandID), &report)
 }
 
-func startWorker(t *testing.T, run func(context.Context) error) (stop func()) {
-	ctx, cancel := context.WithCancel(context.Background())
-	var worker sync.WaitGroup
-	worker.Go(func() {
-		if err := run(ctx); err != nil {
-			t.Error(err)
-		}
-	})
-	stop = func() { cancel(); worker.Wait() }
-	t.Cleanup(stop)
-	return stop
-}
-
 func TestAcknowledgedReportsSurviveALostDiskAndARestartOfAll(t *testing.T) {
 	const bandCount = 100
 	cluster := transporttest.NewCluster(t, 1, nodeCount)
 	var stops [nodeCount]func()
 	start := func(index int) {
 		env := cluster.NewEnvironment(cluster.Aggregators[index].Name)
-		stops[index] = startWorker(t, func(ctx context.Context) error { return Run(ctx, env) })
+		stops[index] = asynctest.StartWorker(t, func(ctx context.Context) error { return Run(ctx, env) })
 	}
 	gatewayEnv, hubEnv := cluster.NewEnvironment("gateway/0"), cluster.NewEnvironment("hub/0")
 	gatewayEndpoint, _ := transporttest.StartEndpoint(t, gatewayEnv)
 	hubEndpoint, _ := transporttest.StartEndpoint(t, hubEnv)
 	views := control.NewFollower(gatewayEnv, gatewayEndpoint)
 	gateway, client := forward.New(gatewayEnv, gatewayEndpoint, views, forward.Options{}), totals.NewClient(hubEndpoint, views.GetView)
-	startWorker(t, gateway.Run)
+	asynctest.StartWorker(t, gateway.Run)
 
 	for round, disturb := range []func(){
 		func() {

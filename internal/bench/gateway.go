@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/serinth-live/serinth/internal/async"
 	"github.com/serinth-live/serinth/internal/uplink/forward"
 	"github.com/serinth-live/serinth/radio"
 )
@@ -37,7 +38,7 @@ type gateway struct {
 	origin    time.Time
 	packets   [][]byte
 	// becameIdle holds a token if the last queued copy has got its outcome.
-	becameIdle chan struct{}
+	becameIdle async.Signal
 
 	// The forwarder's lock guards these.
 	queuedCount int
@@ -59,10 +60,7 @@ func (g *gateway) Observe(outcome forward.Outcome, reports []byte) {
 		}
 	}
 	if g.queuedCount -= len(reports) / radio.ReportSize; g.queuedCount == 0 {
-		select {
-		case g.becameIdle <- struct{}{}:
-		default:
-		}
+		g.becameIdle.Notify()
 	}
 }
 

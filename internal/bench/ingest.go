@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/serinth-live/serinth/internal/async"
 	"github.com/serinth-live/serinth/internal/config"
 	"github.com/serinth-live/serinth/internal/control"
 	"github.com/serinth-live/serinth/internal/uplink/forward"
@@ -133,10 +134,8 @@ func (r *ingestRun) connect(ctx context.Context) error {
 	}
 	for _, gateway := range r.gateways {
 		for gateway.forwarder.GetStatus().UnroutedShards > 0 {
-			select {
-			case <-time.After(pollInterval):
-			case <-ctx.Done():
-				return fmt.Errorf("wait for shard leaders: %w", context.Cause(ctx))
+			if err := async.Sleep(ctx, pollInterval); err != nil {
+				return fmt.Errorf("wait for shard leaders: %w", err)
 			}
 		}
 	}

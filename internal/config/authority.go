@@ -63,8 +63,8 @@ func (a *Authority) NewNode(cluster Cluster, member Member) (*Node, error) {
 	node := &Node{
 		FormatVersion:    FormatVersion,
 		Name:             member.Name,
-		ListenAddress:    getListenAddress(member.Address),
-		APIListenAddress: getListenAddress(member.APIAddress),
+		ListenAddress:    GetListenAddress(member.Address),
+		APIListenAddress: GetListenAddress(member.APIAddress),
 		DataDirectory:    DataDirectoryName,
 		Cluster:          cluster,
 		Secrets:          a.Secrets().selectForRole(member.Name.Role()),
@@ -73,7 +73,8 @@ func (a *Authority) NewNode(cluster Cluster, member Member) (*Node, error) {
 	return node, node.validate()
 }
 
-func getListenAddress(address string) string {
+// GetListenAddress returns address if it is on loopback, and otherwise its port on all interfaces.
+func GetListenAddress(address string) string {
 	_, port, err := net.SplitHostPort(address)
 	if err != nil || IsLoopback(address) {
 		return address

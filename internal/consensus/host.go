@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/serinth-live/serinth/internal/async"
 	"github.com/serinth-live/serinth/internal/config"
 	"github.com/serinth-live/serinth/internal/consensus/core"
 	"github.com/serinth-live/serinth/internal/consensus/logstore"
@@ -33,7 +34,7 @@ type Host struct {
 	stop    context.CancelCauseFunc
 	workers sync.WaitGroup
 
-	writeSignal, taskSignal signal
+	writeSignal, taskSignal async.Signal
 	captures                chan capture
 	// storageMutex orders snapshot writes with the addition and removal of groups. It is taken before mutex.
 	storageMutex sync.Mutex
@@ -49,31 +50,11 @@ type Host struct {
 	tasks          []groupTask
 }
 
-// signal wakes one goroutine. It has a capacity of one.
-type signal chan struct{}
-
-func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
-// waitForNotification returns false when ctx ends.
-func (s signal) waitForNotification(ctx context.Context) bool {
-	select {
-	case <-s:
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
 // Open reads the data directory, creates the state machines and registers the host's services on endpoint.
 func Open(env *platform.Environment, endpoint *transport.Endpoint, options Options) (*Host, error) {
 	h := &Host{
 		env: env, endpoint: endpoint, options: options, id: getNodeID(env.Config.Name),
-		writeSignal: make(signal, 1), taskSignal: make(signal, 1), captures: make(chan capture, 1),
+		writeSignal: async.NewSignal(), taskSignal: async.NewSignal(), captures: make(chan capture, 1),
 		groups: map[GroupID]*Group{}, peers: map[core.NodeID]*peer{}, learnedMembers: map[config.Name]config.Member{},
 	}
 	h.node = core.NewNode(core.Config{
@@ -173,7 +154,7 @@ func (h *Host) dispatchOutput() {
 			h.workers.Go(func() { h.transferSnapshot(transfer) })
 		}
 		if h.node.HasWrite() {
-			h.writeSignal.notify()
+			h.writeSignal.Notify()
 		}
 	}
 	for _, task := range output.Tasks {
@@ -186,7 +167,7 @@ func (h *Host) dispatchOutput() {
 // writeLog commits everything that all groups have appended since the previous sync.
 func (h *Host) writeLog() {
 	var previousErr error
-	for h.writeSignal.waitForNotification(h.ctx) {
+	for h.writeSignal.Wait(h.ctx) {
 		var write core.Write
 		hasWrite, startedAt := false, h.env.Clock.Now()
 		h.updateNode(func() {

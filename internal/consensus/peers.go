@@ -9,6 +9,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/serinth-live/serinth/internal/async"
 	"github.com/serinth-live/serinth/internal/config"
 	"github.com/serinth-live/serinth/internal/consensus/core"
 	"github.com/serinth-live/serinth/internal/transport"
@@ -35,7 +36,7 @@ const (
 // peer is the outgoing stream to one node. The host's mutex guards its other fields.
 type peer struct {
 	id                       core.NodeID
-	sendSignal, redialSignal signal
+	sendSignal, redialSignal async.Signal
 	queue                    []core.Envelope
 	isConnected              bool
 	idleReviewCount          int
@@ -45,7 +46,7 @@ type peer struct {
 func (h *Host) enqueueEnvelope(envelope core.Envelope) {
 	p := h.peers[envelope.Peer]
 	if p == nil {
-		p = &peer{id: envelope.Peer, sendSignal: make(signal, 1), redialSignal: make(signal, 1)}
+		p = &peer{id: envelope.Peer, sendSignal: async.NewSignal(), redialSignal: async.NewSignal()}
 		h.peers[p.id] = p
 		h.workers.Go(func() { h.maintainPeer(p) })
 	}
@@ -56,7 +57,7 @@ func (h *Host) enqueueEnvelope(envelope core.Envelope) {
 		h.metrics.droppedQueueFull.Inc()
 	default:
 		if p.queue = append(p.queue, envelope); len(p.queue) == 1 {
-			p.sendSignal.notify()
+			p.sendSignal.Notify()
 		}
 	}
 }
@@ -140,7 +141,7 @@ func (h *Host) sendEnvelopes(ctx context.Context, p *peer, conn *transport.Conn)
 	}()
 	var envelopes []core.Envelope
 	var buffer []byte
-	for p.sendSignal.waitForNotification(ctx) {
+	for p.sendSignal.Wait(ctx) {
 		h.mutex.Lock()
 		envelopes, p.queue = p.queue, envelopes[:0]
 		h.mutex.Unlock()
@@ -219,7 +220,7 @@ func (h *Host) learnMembers(from core.NodeID, payload []byte) error {
 			}
 		}
 		if p := h.peers[from]; p != nil && !p.isConnected {
-			p.redialSignal.notify()
+			p.redialSignal.Notify()
 		}
 	})
 	return nil

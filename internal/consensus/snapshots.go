@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/serinth-live/serinth/internal/async"
 	"github.com/serinth-live/serinth/internal/consensus/core"
 	"github.com/serinth-live/serinth/internal/consensus/logstore"
 	"github.com/serinth-live/serinth/internal/transport"
@@ -82,10 +83,7 @@ func (h *Host) transferSnapshot(transfer core.SnapshotTransfer) {
 	}
 	if err != nil && h.ctx.Err() == nil {
 		h.env.Logger.Warn("snapshot transfer failed", "group", transfer.Group, "peer", h.getName(transfer.Peer), "error", err)
-		select {
-		case <-time.After(transferRetryDelay):
-		case <-h.ctx.Done():
-		}
+		_ = async.Sleep(h.ctx, transferRetryDelay)
 	}
 	h.updateNode(func() { h.node.FinishTransfer(transfer, result) })
 }

@@ -23,7 +23,7 @@ func (t groupTask) abandon() {
 // enqueueTask requires the mutex.
 func (h *Host) enqueueTask(task core.Task) {
 	if h.tasks = append(h.tasks, groupTask{task, h.groups[task.Group]}); len(h.tasks) == 1 {
-		h.taskSignal.notify()
+		h.taskSignal.Notify()
 	}
 }
 
@@ -31,7 +31,7 @@ func (h *Host) enqueueTask(task core.Task) {
 // refers to entries of the log in memory, so the limits on proposals bound it too.
 func (h *Host) runTasks() {
 	var tasks []groupTask
-	for h.taskSignal.waitForNotification(h.ctx) {
+	for h.taskSignal.Wait(h.ctx) {
 		h.mutex.Lock()
 		tasks, h.tasks = h.tasks, tasks[:0]
 		h.mutex.Unlock()

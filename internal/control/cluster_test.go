@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/serinth-live/serinth/internal/async/asynctest"
 	"github.com/serinth-live/serinth/internal/config"
 	"github.com/serinth-live/serinth/internal/control"
 	"github.com/serinth-live/serinth/internal/control/controltest"
@@ -40,17 +41,7 @@ func startHubs(t *testing.T) (*transporttest.Cluster, *controltest.Log, []testHu
 	return cluster, log, hubs
 }
 
-func waitUntil(t *testing.T, description string, isDone func() bool) {
-	t.Helper()
-	timeout := time.After(time.Minute)
-	for !isDone() {
-		select {
-		case <-timeout:
-			t.Fatalf("timeout before %s", description)
-		case <-time.After(10 * time.Millisecond):
-		}
-	}
-}
+const waitTimeout = time.Minute
 
 func (h testHub) listBlobFiles(t *testing.T) []string {
 	paths, err := filepath.Glob(filepath.Join(h.dataDirectory, "blobs-v1", "*[0-9a-f]"))
@@ -125,7 +116,7 @@ func TestDamagedVenueBlobIsRepaired(t *testing.T) {
 		}
 	}
 	hub := hubs[2]
-	waitUntil(t, "hub/2 has the blob", func() bool { return len(hub.listBlobFiles(t)) == 1 })
+	asynctest.WaitUntil(t, waitTimeout, "hub/2 has the blob", func() bool { return len(hub.listBlobFiles(t)) == 1 })
 	path := hub.listBlobFiles(t)[0]
 	if err := os.WriteFile(path, []byte("damaged"), 0o600); err != nil {
 		t.Fatal(err)
@@ -135,7 +126,7 @@ func TestDamagedVenueBlobIsRepaired(t *testing.T) {
 	if err != nil || !slices.Equal(loaded.Venue.Seats, v.Seats) {
 		t.Fatalf("hub with a damaged blob loaded other seats, or error %v", err)
 	}
-	waitUntil(t, "the blob is repaired", func() bool {
+	asynctest.WaitUntil(t, waitTimeout, "the blob is repaired", func() bool {
 		data, err := os.ReadFile(path)
 		return err == nil && bytes.Equal(data, v.Encode())
 	})
@@ -156,18 +147,18 @@ func TestFollowerGetsViewsAndSendsStatus(t *testing.T) {
 	worker.Go(func() {
 		_ = follower.Run(t.Context(), func() control.Status { return control.Status{Problems: []string{"no feed"}, Details: 5} })
 	})
-	waitUntil(t, "the first view arrives", func() bool { return follower.GetView().Event == 1 })
+	asynctest.WaitUntil(t, waitTimeout, "the first view arrives", func() bool { return follower.GetView().Event == 1 })
 	if _, err := hubs[0].machine.SetReportInterval(t.Context(), "", time.Second); err != nil {
 		t.Fatal(err)
 	}
-	waitUntil(t, "the change arrives", func() bool { return follower.GetView().ReportInterval == time.Second })
+	asynctest.WaitUntil(t, waitTimeout, "the change arrives", func() bool { return follower.GetView().ReportInterval == time.Second })
 
 	nodes := hubs[2].machine.Nodes
-	waitUntil(t, "the status arrives", func() bool { return len(nodes.GetLocalStatuses()) == 1 })
+	asynctest.WaitUntil(t, waitTimeout, "the status arrives", func() bool { return len(nodes.GetLocalStatuses()) == 1 })
 	if status := nodes.GetLocalStatuses()["gateway/7"]; !slices.Equal(status.Problems, []string{"no feed"}) || string(status.Details) != "5" {
 		t.Errorf("status is %+v", status)
 	}
-	waitUntil(t, "the hub has the gateway's metric", func() bool {
+	asynctest.WaitUntil(t, waitTimeout, "the hub has the gateway's metric", func() bool {
 		families, err := nodes.GetGatherers().Gather()
 		if err != nil {
 			t.Fatal(err)
@@ -221,7 +212,7 @@ func TestLaggingHubLearnsEventFromAggregator(t *testing.T) {
 	if _, err := machines[0].StartEvent(t.Context(), "", control.EventRequest{}); err != nil {
 		t.Fatal(err)
 	}
-	waitUntil(t, "hub/1 hears of event 2", func() bool { return machines[1].GetNewestEvent() == 2 })
+	asynctest.WaitUntil(t, waitTimeout, "hub/1 hears of event 2", func() bool { return machines[1].GetNewestEvent() == 2 })
 	if applied := machines[1].Event.Get().Number; applied != 1 {
 		t.Errorf("hub/1 has applied event %d, expected 1", applied)
 	}

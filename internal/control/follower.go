@@ -4,10 +4,10 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
+	"github.com/serinth-live/serinth/internal/async"
 	"github.com/serinth-live/serinth/internal/config"
 	"github.com/serinth-live/serinth/internal/platform"
 	"github.com/serinth-live/serinth/internal/transport"
@@ -69,29 +69,15 @@ func (f *Follower) Changed() <-chan struct{} { return f.view.Changed() }
 
 // Run follows the voting hubs until ctx ends, and then returns nil. It calls getStatus once in each [StatusInterval].
 func (f *Follower) Run(ctx context.Context, getStatus func() Status) error {
-	var workers sync.WaitGroup
-	defer workers.Wait()
+	streams := async.NewWorkerSet(func(ctx context.Context, hub config.Member) { f.endpoint.Maintain(ctx, hub, viewService, f.runStream) })
+	defer streams.Close()
 	ticker := time.NewTicker(StatusInterval)
 	defer ticker.Stop()
-	streams := map[config.Member]context.CancelFunc{}
 	savedIndex := f.GetView().Index
 	transport.HandleCall(f.endpoint, announceMethod, hubRoles, f.handleAnnouncement)
 	for {
 		view, changed := f.view.Watch()
-		voters := view.GetVoters()
-		for hub, cancel := range streams {
-			if !slices.Contains(voters, hub) {
-				cancel()
-				delete(streams, hub)
-			}
-		}
-		for _, hub := range voters {
-			if streams[hub] == nil {
-				streamCtx, cancel := context.WithCancel(ctx)
-				streams[hub] = cancel
-				workers.Go(func() { f.endpoint.Maintain(streamCtx, hub, viewService, f.runStream) })
-			}
-		}
+		streams.SetKeys(ctx, view.GetVoters())
 		if err := f.publishStatus(getStatus()); err != nil {
 			f.env.Logger.Error("cannot encode node status", "error", err)
 		}

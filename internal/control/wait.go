@@ -3,6 +3,8 @@ package control
 import (
 	"context"
 	"time"
+
+	"github.com/serinth-live/serinth/internal/async"
 )
 
 const retryDelay = 100 * time.Millisecond
@@ -23,10 +25,8 @@ func withCancelOnClose(ctx context.Context, closed <-chan struct{}) (context.Con
 // retryUntilSuccess calls attempt until it returns nil, and reports whether it did so before ctx ended.
 func retryUntilSuccess(ctx context.Context, attempt func(context.Context) error) bool {
 	for attempt(ctx) != nil {
-		select {
-		case <-ctx.Done():
+		if async.Sleep(ctx, retryDelay) != nil {
 			return false
-		case <-time.After(retryDelay):
 		}
 	}
 	return true

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/serinth-live/serinth/internal/async/asynctest"
 	"github.com/serinth-live/serinth/internal/control"
 	"github.com/serinth-live/serinth/internal/control/controltest"
 	"github.com/serinth-live/serinth/internal/transport/transporttest"
@@ -29,12 +30,6 @@ var (
 
 func getError(_ Verdict, err error) error { return err }
 
-func startWorker(t *testing.T, run func(context.Context) error) {
-	var worker sync.WaitGroup
-	t.Cleanup(worker.Wait)
-	worker.Go(func() { _ = run(t.Context()) })
-}
-
 // newServices returns three replicas with the test venue. The last one does not replay until the test runs it.
 func newServices(t *testing.T) []*Service {
 	cluster, log := transporttest.NewCluster(t, 3, 1), &controltest.Log{}
@@ -46,9 +41,9 @@ func newServices(t *testing.T) []*Service {
 		controltest.Start(t, service.machine)
 		services = append(services, service)
 	}
-	startWorker(t, services[0].Run)
-	startWorker(t, services[1].Run)
-	startWorker(t, func(ctx context.Context) error { services[0].RunAsLeader(ctx); return nil })
+	asynctest.StartWorker(t, services[0].Run)
+	asynctest.StartWorker(t, services[1].Run)
+	asynctest.StartWorker(t, func(ctx context.Context) error { services[0].RunAsLeader(ctx); return nil })
 	setVenue(t, services[0], testSeats)
 	return services
 }
@@ -78,14 +73,7 @@ func expectSeats(t *testing.T, s *Service, expected ...uint32) (bindings map[uin
 	return bindings
 }
 
-func waitUntil(t *testing.T, description string, isDone func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !isDone(); <-time.After(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout before %s", description)
-		}
-	}
-}
+const waitTimeout = time.Minute
 
 func TestOneOfTwoGatesGetsSeat(t *testing.T) {
 	services := newServices(t)
@@ -148,11 +136,11 @@ func TestScansSurviveNewVenueAndCheckpoint(t *testing.T) {
 	// The new file adds a seat, reverses two, and names a band for a position that had none.
 	setVenue(t, s, "section,row,seat,x,y,band_id\nB,1,1,9,0,14\nA,1,2,1,0,\nA,1,1,0,0,11\nFloor,,,2,0,\nFloor,,,3,0,22\n")
 	expectSeats(t, s, 14, 12, 13, 21, 22)
-	waitUntil(t, "a checkpoint replaces the changes", func() bool { return len(s.state.Get().Changes) == 0 })
+	asynctest.WaitUntil(t, waitTimeout, "a checkpoint replaces the changes", func() bool { return len(s.state.Get().Changes) == 0 })
 	if err := getError(s.Unbind(ctx, "", 12)); err != nil {
 		t.Fatal(err)
 	}
-	startWorker(t, services[2].Run)
+	asynctest.StartWorker(t, services[2].Run)
 	if replayed, restored := expectSeats(t, s, 14, 0, 13, 21, 22), expectSeats(t, services[2], 14, 0, 13, 21, 22); !maps.Equal(replayed, restored) {
 		t.Errorf("replay gave %v, but the checkpoint gave %v", replayed, restored)
 	}
@@ -163,10 +151,10 @@ func TestBandIsPendingUntilItReportsItsVersion(t *testing.T) {
 	var reported atomic.Pointer[map[uint32]uint8]
 	reported.Store(&map[uint32]uint8{11: 0})
 	tracker := NewTracker(s, func(context.Context, []uint32) (map[uint32]uint8, error) { return *reported.Load(), nil })
-	startWorker(t, tracker.Run)
+	asynctest.StartWorker(t, tracker.Run)
 	waitForPending := func(expected ...uint32) {
 		t.Helper()
-		waitUntil(t, "the pending bands are as expected", func() bool {
+		asynctest.WaitUntil(t, waitTimeout, "the pending bands are as expected", func() bool {
 			pending, err := tracker.WaitForPending(t.Context())
 			return err == nil && slices.EqualFunc(pending, expected, func(binding Binding, bandID uint32) bool { return binding.BandID == bandID })
 		})
@@ -212,8 +200,8 @@ func TestRepeatedRequestGetsItsFirstVerdict(t *testing.T) {
 			t.Errorf("outcome %d is %s", index, outcome)
 		}
 	}
-	waitUntil(t, "a checkpoint replaces the changes", func() bool { return len(services[0].state.Get().Changes) == 0 })
-	startWorker(t, services[2].Run)
+	asynctest.WaitUntil(t, waitTimeout, "a checkpoint replaces the changes", func() bool { return len(services[0].state.Get().Changes) == 0 })
+	asynctest.StartWorker(t, services[2].Run)
 	for _, s := range services {
 		if again := submitAll(s); !slices.Equal(again, first) {
 			t.Errorf("repeated requests gave %q, expected %q", again, first)

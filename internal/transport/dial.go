@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/serinth-live/serinth/internal/async"
 	"github.com/serinth-live/serinth/internal/config"
 )
 
@@ -74,11 +75,9 @@ func (e *Endpoint) Maintain(ctx context.Context, peer config.Member, service str
 			e.env.Logger.Info("stream is down", "peer", peer.Name, "service", service, "error", err)
 			isReported = true
 		}
-		select {
-		case <-ctx.Done():
+		if async.Sleep(ctx, delay/2+rand.N(delay/2)) != nil {
 			return
-		case <-time.After(delay/2 + rand.N(delay/2)):
-			delay = min(2*delay, maxRedialDelay)
 		}
+		delay = min(2*delay, maxRedialDelay)
 	}
 }

@@ -1,14 +1,13 @@
 package venueclock
 
 import (
-	"context"
 	"net"
-	"sync"
 	"testing"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
+	"github.com/serinth-live/serinth/internal/async/asynctest"
 	"github.com/serinth-live/serinth/internal/config"
 	"github.com/serinth-live/serinth/internal/control/controltest"
 	"github.com/serinth-live/serinth/internal/platform"
@@ -23,32 +22,7 @@ type offsetClock struct {
 
 func (c offsetClock) Now() time.Duration { return c.SystemClock.Now() + c.offset }
 
-func waitUntil(t *testing.T, description string, isDone func() bool) {
-	t.Helper()
-	ticker, timeout := time.NewTicker(10*time.Millisecond), time.After(time.Minute)
-	defer ticker.Stop()
-	for !isDone() {
-		select {
-		case <-ticker.C:
-		case <-timeout:
-			t.Fatalf("timed out waiting until %s", description)
-		}
-	}
-}
-
-// startWorker calls run until the returned function is called or the test ends.
-func startWorker(t *testing.T, run func(context.Context) error) func() {
-	ctx, cancel := context.WithCancel(t.Context())
-	var worker sync.WaitGroup
-	worker.Go(func() {
-		if err := run(ctx); err != nil {
-			t.Error(err)
-		}
-	})
-	stop := func() { cancel(); worker.Wait() }
-	t.Cleanup(stop)
-	return stop
-}
+const waitTimeout = time.Minute
 
 func TestGatewayFollowsHubsOverUDP(t *testing.T) {
 	t.Parallel()
@@ -68,18 +42,18 @@ func TestGatewayFollowsHubsOverUDP(t *testing.T) {
 	}
 	var stops []func()
 	for _, service := range services {
-		stops = append(stops, startWorker(t, service.Run))
+		stops = append(stops, asynctest.StartWorker(t, service.Run))
 	}
 	client, err := NewClient(cluster.NewEnvironment("gateway/0"), func() []config.Member { return cluster.Hubs })
 	if err != nil {
 		t.Fatal(err)
 	}
-	startWorker(t, client.Run)
+	asynctest.StartWorker(t, client.Run)
 
 	checkClient := func() Status {
 		var status Status
 		var reading Reading
-		waitUntil(t, "the gateway is probing in the current epoch", func() bool {
+		asynctest.WaitUntil(t, waitTimeout, "the gateway is probing in the current epoch", func() bool {
 			reading, status = client.Read(), services[0].GetStatus()
 			return reading.IsProbing && reading.Epoch == status.Epoch
 		})
@@ -91,7 +65,7 @@ func TestGatewayFollowsHubsOverUDP(t *testing.T) {
 	}
 	first := checkClient()
 	stops[first.Master.Index()]()
-	waitUntil(t, "another hub is the master", func() bool { return services[0].GetStatus().Master != first.Master })
+	asynctest.WaitUntil(t, waitTimeout, "another hub is the master", func() bool { return services[0].GetStatus().Master != first.Master })
 	checkClient()
 
 	hubIndex := (first.Master.Index() + 1) % len(services)
@@ -104,7 +78,7 @@ func TestGatewayFollowsHubsOverUDP(t *testing.T) {
 		if _, err := conn.Write(datagram); err != nil {
 			t.Fatal(err)
 		}
-		waitUntil(t, "the hub counts "+string(outcome), func() bool {
+		asynctest.WaitUntil(t, waitTimeout, "the hub counts "+string(outcome), func() bool {
 			return testutil.ToFloat64(services[hubIndex].socket.outcomes.WithLabelValues(string(outcome))) == 1
 		})
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
+	"github.com/serinth-live/serinth/internal/async/asynctest"
 	"github.com/serinth-live/serinth/internal/config"
 	"github.com/serinth-live/serinth/internal/transport"
 	"github.com/serinth-live/serinth/internal/transport/transporttest"
@@ -71,14 +72,7 @@ func (s *testSink) AddFrame(frame Frame) bool {
 	return true
 }
 
-func waitUntil(t *testing.T, description string, isMet func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(30 * time.Second); !isMet(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s", description)
-		}
-	}
-}
+const waitTimeout = 30 * time.Second
 
 func startClient(t *testing.T, cluster *transporttest.Cluster, sink Sink, feedTransport Transport) *Client {
 	env := cluster.NewEnvironment("gateway/0")
@@ -106,7 +100,7 @@ func TestClientReplacesFaultyHubs(t *testing.T) {
 	client := startClient(t, cluster, sink, TransportStream)
 	waitForFeeds := func(description string, expected ...config.Name) {
 		t.Helper()
-		waitUntil(t, description, func() bool { return slices.Equal(client.GetHealthyHubs(), expected) })
+		asynctest.WaitUntil(t, waitTimeout, description, func() bool { return slices.Equal(client.GetHealthyHubs(), expected) })
 	}
 
 	waitForFeeds("the region's two hubs feed the gateway", "hub/0", "hub/1")
@@ -118,7 +112,7 @@ func TestClientReplacesFaultyHubs(t *testing.T) {
 	waitForFeeds("the third hub replaces a stopped one", "hub/0", "hub/2")
 
 	servers[2].SetProgram(t.Context(), &Program{Picture: &testPicture{cueFrame: 1}, Encoder: program.Encoder})
-	waitUntil(t, "a revision arrives from one hub alone", func() bool {
+	asynctest.WaitUntil(t, waitTimeout, "a revision arrives from one hub alone", func() bool {
 		sink.mutex.Lock()
 		defer sink.mutex.Unlock()
 		return sink.maxRevision == 2 && sink.schedule.PacketCount == 3
@@ -133,7 +127,7 @@ func TestMalformedMessageIsCountedAndIgnored(t *testing.T) {
 		return conn.Send(kindFrame, appendFrameHeader(nil, FrameHeader{Revision: 7}), []byte{0, 0, 0, 200, 1})
 	})
 	client := startClient(t, cluster, sink, TransportStream)
-	waitUntil(t, "the client has refused the message twice", func() bool { return testutil.ToFloat64(client.malformed) >= 2 })
+	asynctest.WaitUntil(t, waitTimeout, "the client has refused the message twice", func() bool { return testutil.ToFloat64(client.malformed) >= 2 })
 	sink.mutex.Lock()
 	defer sink.mutex.Unlock()
 	if sink.maxRevision != 0 {

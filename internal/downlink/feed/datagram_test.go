@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
+	"github.com/serinth-live/serinth/internal/async/asynctest"
 	"github.com/serinth-live/serinth/internal/config"
 	"github.com/serinth-live/serinth/internal/transport/transporttest"
 	"github.com/serinth-live/serinth/radio"
@@ -40,7 +41,7 @@ func TestFramesArriveAsDatagrams(t *testing.T) {
 	server := NewServer(env, endpoint, testClock{time.Now()}, func() []config.Member { return cluster.Hubs })
 	server.SetProgram(t.Context(), &Program{Picture: &testPicture{}, Encoder: newTestEncoder(t, 1)})
 	startClient(t, cluster, sink, TransportDatagrams)
-	waitUntil(t, "the schedule and parts of frames have arrived", func() bool {
+	asynctest.WaitUntil(t, waitTimeout, "the schedule and parts of frames have arrived", func() bool {
 		sink.mutex.Lock()
 		defer sink.mutex.Unlock()
 		return sink.schedule.PacketCount == 3 && sink.hasPartialFrame && !sink.hasWholeFrame
@@ -61,7 +62,7 @@ func TestDatagramWithWrongKeyIsCountedAndIgnored(t *testing.T) {
 	if _, err := socket.WriteTo(wrong.Seal(nil, nil, appendFrameHeader(nil, FrameHeader{Revision: 7}), nil), socket.LocalAddr()); err != nil {
 		t.Fatal(err)
 	}
-	waitUntil(t, "the datagram is counted", func() bool { return testutil.ToFloat64(client.malformed) == 1 })
+	asynctest.WaitUntil(t, waitTimeout, "the datagram is counted", func() bool { return testutil.ToFloat64(client.malformed) == 1 })
 	socket.Close()
 	if receiver.Wait(); sink.maxRevision != 0 {
 		t.Error("the forged frame reached the sink")

@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/serinth-live/serinth/internal/async/asynctest"
 	"github.com/serinth-live/serinth/internal/config"
 	"github.com/serinth-live/serinth/internal/control"
 	"github.com/serinth-live/serinth/internal/transport/transporttest"
@@ -130,7 +131,7 @@ func TestHubsAgreeOnOnset(t *testing.T) {
 	}
 	cue := &Program{Picture: &testPicture{cueFrame: math.MaxUint32}}
 	servers[1].SetProgram(t.Context(), cue)
-	waitUntil(t, "the later hub adopts the earlier onset", func() bool {
+	asynctest.WaitUntil(t, waitTimeout, "the later hub adopts the earlier onset", func() bool {
 		servers[0].SetProgram(t.Context(), nil) // Start again if the announcement has timed out on a loaded machine.
 		servers[0].agreement.revision.Set(0)
 		servers[0].SetProgram(t.Context(), cue)

@@ -2,10 +2,9 @@ package input
 
 import (
 	"context"
-	"slices"
-	"sync"
 	"time"
 
+	"github.com/serinth-live/serinth/internal/async"
 	"github.com/serinth-live/serinth/internal/config"
 	"github.com/serinth-live/serinth/internal/transport"
 )
@@ -63,26 +62,14 @@ func (s *Service) listRelayPeers(current *layout) (peers []config.Member) {
 
 // runSubscriptions keeps a stream from each input hub until ctx ends.
 func (s *Service) runSubscriptions(ctx context.Context) {
-	var streams sync.WaitGroup
-	defer streams.Wait()
-	cancels := map[config.Member]context.CancelFunc{}
+	streams := async.NewWorkerSet(func(ctx context.Context, peer config.Member) {
+		s.endpoint.Maintain(ctx, peer, relayService, s.receivePictures)
+	})
+	defer streams.Close()
 	for ctx.Err() == nil {
 		membershipChanged := s.machine.Membership.Changed()
 		current, layoutChanged := s.layout.Watch()
-		peers := s.listRelayPeers(current)
-		for peer, cancel := range cancels {
-			if !slices.Contains(peers, peer) {
-				cancel()
-				delete(cancels, peer)
-			}
-		}
-		for _, peer := range peers {
-			if cancels[peer] == nil {
-				streamCtx, cancel := context.WithCancel(ctx)
-				cancels[peer] = cancel
-				streams.Go(func() { s.endpoint.Maintain(streamCtx, peer, relayService, s.receivePictures) })
-			}
-		}
+		streams.SetKeys(ctx, s.listRelayPeers(current))
 		select {
 		case <-ctx.Done():
 		case <-layoutChanged:

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/serinth-live/serinth/internal/async"
 	"github.com/serinth-live/serinth/internal/config"
 	"github.com/serinth-live/serinth/internal/control"
 	"github.com/serinth-live/serinth/internal/downlink/media"
@@ -89,10 +90,8 @@ func (s *Store) Run(ctx context.Context) error {
 			case <-changed:
 			}
 		}
-		select {
-		case <-ctx.Done():
+		if async.Sleep(ctx, syncInterval) != nil {
 			return nil
-		case <-time.After(syncInterval):
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/serinth-live/serinth/internal/async/asynctest"
 	"github.com/serinth-live/serinth/internal/config"
 	"github.com/serinth-live/serinth/internal/control/controltest"
 	"github.com/serinth-live/serinth/internal/downlink/feed"
@@ -44,14 +45,7 @@ func (s *tileSink) AddFrame(frame feed.Frame) bool {
 	return true
 }
 
-func waitUntil(t *testing.T, description string, isMet func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(60 * time.Second); !isMet(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s", description)
-		}
-	}
-}
+const waitTimeout = time.Minute
 
 // startService runs one hub's service and a gateway's feed client.
 func startService(t *testing.T) (*Service, *tileSink) {
@@ -94,7 +88,7 @@ func TestCueReachesGatewayInEachVenue(t *testing.T) {
 	}
 	for _, seatCount := range []int{300, 500} {
 		layoutID := setVenue(t, service, seatCount, venue.DefaultRadioModel)
-		waitUntil(t, "the gateway has a red tile of the venue", func() bool {
+		asynctest.WaitUntil(t, waitTimeout, "the gateway has a red tile of the venue", func() bool {
 			tile := sink.tile.Load()
 			if tile == nil || tile.LayoutID != layoutID || tile.Revision != cue.Revision {
 				return false
@@ -112,5 +106,5 @@ func TestUnusableRadioModelIsReported(t *testing.T) {
 	t.Parallel()
 	service, _ := startService(t)
 	setVenue(t, service, 300, venue.RadioModel{RangeM: 100, DownlinkKbps: 10})
-	waitUntil(t, "the status names the cause", func() bool { return strings.Contains(service.GetProblems()[0], "downlink_kbps is 10") })
+	asynctest.WaitUntil(t, waitTimeout, "the status names the cause", func() bool { return strings.Contains(service.GetProblems()[0], "downlink_kbps is 10") })
 }

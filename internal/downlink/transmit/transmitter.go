@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/serinth-live/serinth/internal/async"
 	"github.com/serinth-live/serinth/internal/downlink/feed"
 	"github.com/serinth-live/serinth/internal/downlink/plan"
 	"github.com/serinth-live/serinth/internal/platform"
@@ -40,7 +41,7 @@ type Transmitter struct {
 	radio     radio.Radio
 	clock     feed.Clock
 	getBeacon func() radio.Beacon
-	wake      chan struct{}
+	wake      async.Signal
 
 	// The remaining buffers belong to Run.
 	transmissions []radio.Transmission
@@ -56,7 +57,7 @@ type Transmitter struct {
 // New returns a transmitter. getBeacon returns the fields of a beacon that come from the control
 // log; the transmitter adds the gateway, the time and the revision boundaries.
 func New(env *platform.Environment, device radio.Radio, clock feed.Clock, getBeacon func() radio.Beacon) *Transmitter {
-	t := &Transmitter{env: env, radio: device, clock: clock, getBeacon: getBeacon, wake: make(chan struct{}, 1)}
+	t := &Transmitter{env: env, radio: device, clock: clock, getBeacon: getBeacon, wake: async.NewSignal()}
 	registerMetrics(env.Metrics, t.GetStatus)
 	return t
 }
@@ -74,10 +75,7 @@ func (t *Transmitter) AddFrame(frame feed.Frame) bool {
 	isTimely, isUrgent := t.buffer.addFrame(frame, t.clock.Read())
 	t.mutex.Unlock()
 	if isUrgent {
-		select {
-		case t.wake <- struct{}{}:
-		default:
-		}
+		t.wake.Notify()
 	}
 	return isTimely
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/serinth-live/serinth/internal/async/asynctest"
 	"github.com/serinth-live/serinth/internal/config"
 	"github.com/serinth-live/serinth/internal/control"
 	"github.com/serinth-live/serinth/internal/platform"
@@ -81,11 +82,7 @@ func (f *fixture) encodeRound(bandCount, round uint32) (packets [][]byte) {
 
 func (f *fixture) waitUntil(description string, condition func() bool) {
 	f.t.Helper()
-	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			f.t.Fatalf("timeout waiting until %s", description)
-		}
-	}
+	asynctest.WaitUntil(f.t, waitTimeout, description, condition)
 }
 
 func (f *fixture) waitUntilDrained(gateways ...*forward.Forwarder) {

@@ -14,6 +14,7 @@ import (
 	"github.com/anishathalye/porcupine"
 
 	"github.com/serinth-live/serinth/client"
+	"github.com/serinth-live/serinth/internal/async/asynctest"
 	"github.com/serinth-live/serinth/internal/config"
 	"github.com/serinth-live/serinth/internal/node/hub"
 	"github.com/serinth-live/serinth/internal/transport/transporttest"
@@ -68,11 +69,7 @@ func (c *testCluster) eraseDisk(index int) {
 
 func (c *testCluster) waitUntil(description string, isDone func() bool) {
 	c.t.Helper()
-	for deadline := time.Now().Add(testTimeout); !isDone(); <-time.After(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			c.t.Fatalf("timeout before %s", description)
-		}
-	}
+	asynctest.WaitUntil(c.t, testTimeout, description, isDone)
 }
 
 func (c *testCluster) waitUntilServing(index int) {

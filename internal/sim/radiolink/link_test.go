@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/serinth-live/serinth/internal/async/asynctest"
 	"github.com/serinth-live/serinth/internal/sim/medium"
 	"github.com/serinth-live/serinth/internal/uplink/forward"
 	"github.com/serinth-live/serinth/radio"
@@ -32,15 +33,6 @@ type offsetClock struct{}
 
 func (offsetClock) Now() time.Duration { return time.Duration(getMachineTime()) + testGatewayOffset }
 func (offsetClock) Wall() time.Time    { return time.Now() }
-
-func waitUntil(t *testing.T, description string, isDone func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !isDone(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout: %s", description)
-		}
-	}
-}
 
 // startWorker runs work until the returned function is called or the test ends.
 func startWorker(t *testing.T, work func(context.Context) error) (stop func()) {
@@ -117,7 +109,7 @@ func startRadio(t *testing.T, uplinkChannels int, crowds ...*testCrowd) *testRad
 		t.Fatal(err)
 	}
 	r := &testRadio{Radio: created, stop: startWorker(t, created.Run)}
-	waitUntil(t, "radio is linked", func() bool {
+	asynctest.WaitUntil(t, testTimeout, "radio is linked", func() bool {
 		for _, crowd := range crowds {
 			crowd.collect()
 			crowd.Flush(0)
@@ -182,7 +174,7 @@ func TestPacketsReachOnlyCrowdsThatListen(t *testing.T) {
 		t.Errorf("status is %+v, expected 4 transmitted, 1 too late and 1 busy", status)
 	}
 	for crowd, tile := range map[*testCrowd][]byte{first: newTile(1), second: newTile(900)} {
-		waitUntil(t, "two packets are usable", func() bool { crowd.collect(); return len(crowd.packets) >= 2 })
+		asynctest.WaitUntil(t, testTimeout, "two packets are usable", func() bool { crowd.collect(); return len(crowd.packets) >= 2 })
 		if len(crowd.packets) != 2 || !bytes.Equal(crowd.packets[0].Data, tile) || !bytes.Equal(crowd.packets[1].Data, beacon) {
 			t.Fatalf("crowd received %d packets, expected its own tile and then the beacon", len(crowd.packets))
 		}
@@ -195,7 +187,7 @@ func TestPacketsReachOnlyCrowdsThatListen(t *testing.T) {
 			t.Errorf("beacon occupies %v, expected %v", packet.Airtime, airtime)
 		}
 	}
-	waitUntil(t, "status arrives", func() bool { first.collect(); return first.GetStatus(testGateway).Transmitted == 4 })
+	asynctest.WaitUntil(t, testTimeout, "status arrives", func() bool { first.collect(); return first.GetStatus(testGateway).Transmitted == 4 })
 }
 
 func TestArrivalIsStampedByKernelNotByPoll(t *testing.T) {
@@ -204,7 +196,7 @@ func TestArrivalIsStampedByKernelNotByPoll(t *testing.T) {
 	r.options.Clock = frozenClock{}
 	// The kernel enables timestamps asynchronously, and stamps the first datagrams when they are read.
 	at := radio.LocalTime(time.Hour)
-	waitUntil(t, "a packet is usable before the poll that reads it", func() bool {
+	asynctest.WaitUntil(t, testTimeout, "a packet is usable before the poll that reads it", func() bool {
 		r.mutex.Lock()
 		r.scheduler = medium.NewScheduler(TransmitterCount)
 		r.mutex.Unlock()
@@ -212,7 +204,7 @@ func TestArrivalIsStampedByKernelNotByPoll(t *testing.T) {
 			t.Fatal(err)
 		}
 		polledAfter := crowd.options.Now() + int64(5*time.Millisecond)
-		waitUntil(t, "the packet's airtime has passed", func() bool { return crowd.options.Now() > polledAfter })
+		asynctest.WaitUntil(t, testTimeout, "the packet's airtime has passed", func() bool { return crowd.options.Now() > polledAfter })
 		crowd.collect()
 		return len(crowd.inbox.Packets) == 1 && crowd.inbox.Packets[0].UsableAt < polledAfter
 	})
@@ -235,7 +227,7 @@ func TestLargeBatchIsSplitAndDiscardsAreCounted(t *testing.T) {
 	if err := errors.Join(writeErr, r.Transmit(transmissions)); err != nil {
 		t.Fatal(err)
 	}
-	waitUntil(t, "every packet is usable", func() bool { crowd.collect(); return len(crowd.packets) == packetCount })
+	asynctest.WaitUntil(t, testTimeout, "every packet is usable", func() bool { crowd.collect(); return len(crowd.packets) == packetCount })
 	if invalidCount, lostCount := crowd.GetDiscardCounts(); invalidCount != 1 || lostCount != 3 {
 		t.Errorf("%d datagrams are invalid and %d lost, expected 1 and 3", invalidCount, lostCount)
 	}
@@ -261,12 +253,12 @@ func TestOutcomesReturnToOwnCrowdAndOutliveGateway(t *testing.T) {
 		}
 		crowd.Flush(0)
 	}
-	waitUntil(t, "both reports are heard", func() bool { return slices.Equal(r.getHeard(), []uint32{11, 22}) })
+	asynctest.WaitUntil(t, testTimeout, "both reports are heard", func() bool { return slices.Equal(r.getHeard(), []uint32{11, 22}) })
 	r.Observe(forward.Heard, newReport(11)[:])
 	r.Observe(forward.Acknowledged, slices.Concat(newReport(22)[:], newReport(11)[:], newReport(33)[:]))
 	r.stop()
 	for bandID, crowd := range map[uint32]*testCrowd{11: first, 22: second} {
-		waitUntil(t, "gateway is disconnected", func() bool { crowd.collect(); return !crowd.IsConnected(testGateway) })
+		asynctest.WaitUntil(t, testTimeout, "gateway is disconnected", func() bool { crowd.collect(); return !crowd.IsConnected(testGateway) })
 		if len(crowd.outcomes) != 1 || !bytes.Equal(crowd.outcomes[forward.Acknowledged], newReport(bandID)[:]) {
 			t.Errorf("outcomes are %v, expected only the acknowledgement of band %d", crowd.outcomes, bandID)
 		}
@@ -278,7 +270,7 @@ func TestOutcomesReturnToOwnCrowdAndOutliveGateway(t *testing.T) {
 	restarted.startReceiving(t)
 	first.QueueReport(testGateway, 0, newReport(12))
 	first.Flush(0)
-	waitUntil(t, "restarted gateway hears", func() bool { return slices.Equal(restarted.getHeard(), []uint32{12}) })
+	asynctest.WaitUntil(t, testTimeout, "restarted gateway hears", func() bool { return slices.Equal(restarted.getHeard(), []uint32{12}) })
 }
 
 func TestRemoteLinkBatchesAndLosesNothing(t *testing.T) {
@@ -294,7 +286,7 @@ func TestRemoteLinkBatchesAndLosesNothing(t *testing.T) {
 		crowd.Flush(0)
 		expected = append(expected, newReport(bandID)[:]...)
 	}
-	waitUntil(t, "every report is heard", func() bool {
+	asynctest.WaitUntil(t, testTimeout, "every report is heard", func() bool {
 		if len(crowd.newest[testGateway].payload) > timeSize { // An empty message could be unread at the stop.
 			crowd.Flush(0)
 		}
@@ -304,7 +296,7 @@ func TestRemoteLinkBatchesAndLosesNothing(t *testing.T) {
 		r.Observe(forward.Acknowledged, report)
 	}
 	r.stop()
-	waitUntil(t, "gateway is disconnected", func() bool { crowd.collect(); return !crowd.IsConnected(testGateway) })
+	asynctest.WaitUntil(t, testTimeout, "gateway is disconnected", func() bool { crowd.collect(); return !crowd.IsConnected(testGateway) })
 	if actual := crowd.outcomes[forward.Acknowledged]; !bytes.Equal(actual, expected) {
 		t.Errorf("%d outcomes outlived the gateway, expected 100", len(actual)/radio.ReportSize)
 	}
@@ -319,15 +311,15 @@ func TestReportsOfDifferentCrowdsCollide(t *testing.T) {
 	first.QueueReport(testGateway, 2*millisecond, newReport(2))
 	first.QueueReport(testGateway, Replayed, newReport(3))
 	first.Flush(10 * millisecond)
-	waitUntil(t, "replayed report bypasses the filter", func() bool { return slices.Equal(r.getHeard(), []uint32{3}) })
+	asynctest.WaitUntil(t, testTimeout, "replayed report bypasses the filter", func() bool { return slices.Equal(r.getHeard(), []uint32{3}) })
 	second.QueueReport(testGateway, 2*millisecond+1, newReport(4))
 	second.Flush(10 * millisecond)
-	waitUntil(t, "only the report without overlap follows", func() bool { return slices.Equal(r.getHeard(), []uint32{1, 3}) })
+	asynctest.WaitUntil(t, testTimeout, "only the report without overlap follows", func() bool { return slices.Equal(r.getHeard(), []uint32{1, 3}) })
 	if count := r.GetStatus().UplinkCollisions; count != 2 {
 		t.Errorf("UplinkCollisions is %d, expected 2", count)
 	}
 	r.Observe(forward.Heard, newReport(1)[:])
-	waitUntil(t, "crowd learns what was heard", func() bool {
+	asynctest.WaitUntil(t, testTimeout, "crowd learns what was heard", func() bool {
 		first.collect()
 		return bytes.Equal(first.outcomes[forward.Heard], newReport(1)[:])
 	})
@@ -346,7 +338,7 @@ func TestStalledGatewayLosesNothingThatWasAccepted(t *testing.T) {
 		}
 	}
 	r.startReceiving(t)
-	waitUntil(t, "every accepted report is heard", func() bool {
+	asynctest.WaitUntil(t, testTimeout, "every accepted report is heard", func() bool {
 		crowd.Flush(0)
 		r.heardMutex.Lock()
 		defer r.heardMutex.Unlock()
@@ -378,7 +370,7 @@ func TestServerClosesInvalidConnection(t *testing.T) {
 				_, _ = io.ReadAll(conn) // A reset is a close too.
 				isClosed.Store(true)
 			}()
-			waitUntil(t, "server closes the connection", func() bool { crowd.collect(); return isClosed.Load() })
+			asynctest.WaitUntil(t, testTimeout, "server closes the connection", func() bool { crowd.collect(); return isClosed.Load() })
 			if crowd.collect(); crowd.IsConnected(0) || len(crowd.outcomes) != 0 {
 				t.Error("invalid input changed the server's state")
 			}

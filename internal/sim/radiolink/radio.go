@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/serinth-live/serinth/internal/async"
 	"github.com/serinth-live/serinth/internal/platform"
 	"github.com/serinth-live/serinth/internal/sim/medium"
 	"github.com/serinth-live/serinth/radio"
@@ -88,10 +89,7 @@ func (r *Radio) Run(ctx context.Context) error {
 			for ctx.Err() == nil {
 				err := r.serveCrowd(ctx, index)
 				r.options.Logger.Debug("radio link is down", "crowd_address", address, "error", err)
-				select {
-				case <-ctx.Done():
-				case <-time.After(redialInterval):
-				}
+				_ = async.Sleep(ctx, redialInterval)
 			}
 		})
 	}

@@ -18,6 +18,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/serinth-live/serinth/internal/async"
 	"github.com/serinth-live/serinth/internal/sim/scenario"
 	"github.com/serinth-live/serinth/internal/sim/supervisor"
 )
@@ -165,10 +166,8 @@ func WaitUntil(t testing.TB, check func(context.Context) error) {
 	ctx, cancel := context.WithTimeout(t.Context(), Timeout)
 	defer cancel()
 	for err := check(ctx); err != nil; err = check(ctx) {
-		select {
-		case <-ctx.Done():
+		if async.Sleep(ctx, 50*time.Millisecond) != nil {
 			t.Fatalf("after %v: %v", Timeout, err)
-		case <-time.After(50 * time.Millisecond):
 		}
 	}
 }

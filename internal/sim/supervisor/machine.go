@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/serinth-live/serinth/client"
+	"github.com/serinth-live/serinth/internal/async"
 	"github.com/serinth-live/serinth/internal/config"
 	"github.com/serinth-live/serinth/internal/sim/placement"
 	"github.com/serinth-live/serinth/internal/sim/world"
@@ -111,7 +112,7 @@ func (m *Machine) prepare() error {
 func (m *Machine) serveWorld(rootSecret [32]byte) error {
 	address := net.JoinHostPort(placement.Loopback, "0")
 	if m.isCoordinator() {
-		address = getListenAddress(m.plan.CoordinatorAddress)
+		address = config.GetListenAddress(m.plan.CoordinatorAddress)
 	}
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
@@ -137,14 +138,6 @@ func (m *Machine) serveWorld(rootSecret [32]byte) error {
 	m.server = world.NewServer(m.World)
 	m.startLink(func(ctx context.Context) error { return m.server.Serve(ctx, listener) })
 	return nil
-}
-
-// getListenAddress returns address if it is on loopback, and otherwise its port on all interfaces.
-func getListenAddress(address string) string {
-	if _, port, err := net.SplitHostPort(address); err == nil && !config.IsLoopback(address) {
-		return ":" + port
-	}
-	return address
 }
 
 func (m *Machine) setUp(ctx context.Context) error {
@@ -224,10 +217,8 @@ const pollInterval = 50 * time.Millisecond
 // less often, so that polling a large cluster does not load it.
 func pollUntil(ctx context.Context, isDone func() bool) error {
 	for start := time.Now(); !isDone(); start = time.Now() {
-		select {
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case <-time.After(min(pollInterval+2*time.Since(start), time.Second)):
+		if err := async.Sleep(ctx, min(pollInterval+2*time.Since(start), time.Second)); err != nil {
+			return err
 		}
 	}
 	return nil

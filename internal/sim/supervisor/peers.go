@@ -8,6 +8,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/serinth-live/serinth/internal/async"
 	"github.com/serinth-live/serinth/internal/config"
 	"github.com/serinth-live/serinth/internal/sim/refclock"
 	"github.com/serinth-live/serinth/internal/sim/world"
@@ -76,7 +77,7 @@ func (m *Machine) connectMachines(ctx context.Context) error {
 		return nil
 	}
 	if m.isCoordinator() {
-		socket, err := net.ListenPacket("udp", getListenAddress(m.plan.CoordinatorAddress))
+		socket, err := net.ListenPacket("udp", config.GetListenAddress(m.plan.CoordinatorAddress))
 		if err == nil {
 			m.startTask(func(ctx context.Context) error { return refclock.Serve(ctx, socket, m.World) })
 		}
@@ -118,10 +119,7 @@ func (m *Machine) followCoordinator(ctx context.Context, hasState chan<- struct{
 		if m.World.Now() > m.World.GetState().ShowEnd+int64(drainTimeout+finishTimeout) {
 			return fmt.Errorf("the coordinator did not end the run: %w", err)
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(redialInterval/2 + rand.N(redialInterval)):
-		}
+		_ = async.Sleep(ctx, redialInterval/2+rand.N(redialInterval))
 	}
 	return nil
 }

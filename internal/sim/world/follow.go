@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/serinth-live/serinth/internal/async"
 	"github.com/serinth-live/serinth/internal/platform"
 )
 
@@ -20,7 +21,7 @@ type statusMessage struct {
 type statusSlot struct {
 	mutex   sync.Mutex
 	status  Status
-	changed chan struct{}
+	changed async.Signal
 }
 
 // ReportStatus tells the supervisor of this process's progress. It never blocks.
@@ -31,10 +32,7 @@ func (w *World) ReportStatus(status Status) {
 		return
 	}
 	w.status.status = status
-	select {
-	case w.status.changed <- struct{}{}:
-	default:
-	}
+	w.status.changed.Notify()
 }
 
 func (s *statusSlot) getStatus() Status {

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/serinth-live/serinth/internal/async"
 	"github.com/serinth-live/serinth/internal/venue"
 )
 
@@ -33,7 +34,7 @@ type loadedVenue struct {
 
 // New returns a world in [PhaseSetup] that only [World.Update] changes. Child processes use [Join].
 func New(manifest *Manifest) *World {
-	w := &World{Manifest: manifest, status: statusSlot{changed: make(chan struct{}, 1)}}
+	w := &World{Manifest: manifest, status: statusSlot{changed: async.NewSignal()}}
 	w.current.Store(&stateVersion{NewState(), make(chan struct{})})
 	w.loadVenue = sync.OnceValues(func() (*loadedVenue, error) {
 		built, err := manifest.Scenario.BuildVenue()

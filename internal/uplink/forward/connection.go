@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/serinth-live/serinth/internal/async"
 	"github.com/serinth-live/serinth/internal/config"
 	"github.com/serinth-live/serinth/internal/transport"
 	"github.com/serinth-live/serinth/internal/uplink/ingest"
@@ -23,14 +24,7 @@ var (
 // connection is the shell's handle on the goroutines of one link.
 type connection struct {
 	close     context.CancelCauseFunc
-	hasOutbox chan struct{}
-}
-
-func (c *connection) wakeWriter() {
-	select {
-	case c.hasOutbox <- struct{}{}:
-	default:
-	}
+	hasOutbox async.Signal
 }
 
 // runConnection serves one stream to aggregator, direct or relayed, until it fails.
@@ -46,7 +40,7 @@ func (f *Forwarder) runConnection(ctx context.Context, conn *transport.Conn, agg
 	if err != nil {
 		return err
 	}
-	handle := &connection{close: cancel, hasOutbox: make(chan struct{}, 1)}
+	handle := &connection{close: cancel, hasOutbox: async.NewSignal()}
 	f.mutex.Lock()
 	link := f.router.addLink(aggregator.Index(), time.Since(dialedAt))
 	for previous, replaced := range f.connections {
@@ -105,12 +99,7 @@ func (f *Forwarder) handleMessage(from *link, kind byte, payload []byte) error {
 func (f *Forwarder) writeBatches(ctx context.Context, conn *transport.Conn, link *link, handle *connection) error {
 	var batches []ingest.Batch
 	var header []byte
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-handle.hasOutbox:
-		}
+	for handle.hasOutbox.Wait(ctx) {
 		f.mutex.Lock()
 		batches, link.outbox = link.outbox, batches[:0]
 		f.mutex.Unlock()
@@ -123,4 +112,5 @@ func (f *Forwarder) writeBatches(ctx context.Context, conn *transport.Conn, link
 			return err
 		}
 	}
+	return nil
 }

@@ -3,10 +3,10 @@ package forward
 import (
 	"cmp"
 	"context"
-	"slices"
 	"sync"
 	"time"
 
+	"github.com/serinth-live/serinth/internal/async"
 	"github.com/serinth-live/serinth/internal/config"
 	"github.com/serinth-live/serinth/internal/control"
 	"github.com/serinth-live/serinth/internal/platform"
@@ -90,7 +90,7 @@ func (f *Forwarder) flush(isUrgent bool) {
 			for index := range link.outbox {
 				link.outbox[index].IsUrgent = link.outbox[index].IsUrgent || isUrgent
 			}
-			connection.wakeWriter()
+			connection.hasOutbox.Notify()
 		}
 	}
 }
@@ -101,24 +101,11 @@ func (f *Forwarder) Run(ctx context.Context) error {
 	defer workers.Wait()
 	workers.Go(func() { f.runFlushes(ctx) })
 	workers.Go(func() { f.runLossCounters(ctx) })
-	streams := map[config.Member]context.CancelFunc{}
+	streams := async.NewWorkerSet(f.maintainConnection)
+	defer streams.Close()
 	for {
 		changed := f.views.Changed()
-		aggregators := f.views.GetView().Aggregators
-		for aggregator, cancel := range streams {
-			if !slices.Contains(aggregators, aggregator) {
-				cancel()
-				delete(streams, aggregator)
-			}
-		}
-		for _, aggregator := range aggregators {
-			if streams[aggregator] == nil {
-				streamCtx, cancel := context.WithCancel(ctx)
-				streams[aggregator] = cancel
-				workers.Go(func() { f.maintainConnection(streamCtx, aggregator) })
-				workers.Go(func() { f.maintainRelay(streamCtx, aggregator.Name) })
-			}
-		}
+		streams.SetKeys(ctx, f.views.GetView().Aggregators)
 		select {
 		case <-ctx.Done():
 			return nil
@@ -127,7 +114,11 @@ func (f *Forwarder) Run(ctx context.Context) error {
 	}
 }
 
+// maintainConnection reaches aggregator, directly or through a relay, until ctx ends.
 func (f *Forwarder) maintainConnection(ctx context.Context, aggregator config.Member) {
+	var relay sync.WaitGroup
+	defer relay.Wait()
+	relay.Go(func() { f.maintainRelay(ctx, aggregator.Name) })
 	f.endpoint.Maintain(ctx, aggregator, ingest.Service, func(ctx context.Context, conn *transport.Conn) error {
 		return f.runConnection(ctx, conn, aggregator.Name)
 	})

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/serinth-live/serinth/internal/async"
 	"github.com/serinth-live/serinth/internal/config"
 	"github.com/serinth-live/serinth/internal/uplink/ingest"
 )
@@ -17,11 +18,9 @@ const relayInterval = 500 * time.Millisecond
 // has no route, as when only some paths of the network have failed. The next direct connection replaces the relay.
 func (f *Forwarder) maintainRelay(ctx context.Context, target config.Name) {
 	for wasNeeded := false; ; {
-		select {
-		case <-ctx.Done():
-			return
 		// Reviews of all targets coincide, so that they share one wakeup.
-		case <-time.After(relayInterval - f.getElapsed()%relayInterval):
+		if async.Sleep(ctx, relayInterval-f.getElapsed()%relayInterval) != nil {
+			return
 		}
 		relay, isNeeded := f.chooseRelay(target)
 		if isNeeded && wasNeeded {

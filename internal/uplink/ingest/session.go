@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/serinth-live/serinth/internal/async"
 	"github.com/serinth-live/serinth/internal/config"
 	"github.com/serinth-live/serinth/internal/transport"
 	"github.com/serinth-live/serinth/internal/uplink/dedup"
@@ -31,7 +32,7 @@ type session struct {
 	// usedCredit is the cost of the requests whose verdicts the writer has not taken. It bounds answered.
 	usedCredit  atomic.Int64
 	needsRoutes atomic.Bool
-	hasWork     chan struct{}
+	hasWork     async.Signal
 
 	mutex    sync.Mutex
 	answered []*request
@@ -39,7 +40,7 @@ type session struct {
 
 func (s *Server) serveGateway(ctx context.Context, conn *transport.Conn, gateway config.Name) error {
 	conn.SetMaxMessageSize(maxMessageSize)
-	session := &session{server: s, conn: conn, hasWork: make(chan struct{}, 1)}
+	session := &session{server: s, conn: conn, hasWork: async.NewSignal()}
 	s.addSession(gateway, session)
 	defer s.removeSession(gateway, session)
 
@@ -104,7 +105,7 @@ func (s *session) answer(answered *request) {
 	s.answered = append(s.answered, answered)
 	s.mutex.Unlock()
 	if !canWait {
-		s.wakeWriter()
+		s.hasWork.Notify()
 	}
 }
 
@@ -112,31 +113,19 @@ func (s *session) flushAnswers() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(s.answered) > 0 {
-		s.wakeWriter()
+		s.hasWork.Notify()
 	}
 }
 
 func (s *session) requestRoutes() {
 	s.needsRoutes.Store(true)
-	s.wakeWriter()
-}
-
-func (s *session) wakeWriter() {
-	select {
-	case s.hasWork <- struct{}{}:
-	default:
-	}
+	s.hasWork.Notify()
 }
 
 func (s *session) writeMessages(ctx context.Context) error {
 	var requests []*request
 	var buffer []byte
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-s.hasWork:
-		}
+	for s.hasWork.Wait(ctx) {
 		if s.needsRoutes.Swap(false) {
 			s.conn.Write(KindRoutes, AppendRoutes(buffer[:0], *s.server.routes.Load()))
 		}
@@ -153,6 +142,7 @@ func (s *session) writeMessages(ctx context.Context) error {
 			return err
 		}
 	}
+	return nil
 }
 
 // writeVerdicts encodes into buffer, and returns it for reuse.
