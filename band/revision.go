@@ -15,18 +15,18 @@ func (f *revisionFloor) add(boundary radio.RevisionBoundary) {
 			return
 		}
 	}
-	victim := 0
+	replacedIndex := 0
 	for index, known := range f {
 		if isImplied(known, boundary) {
-			victim = index
+			replacedIndex = index
 			break
 		}
-		if known.Revision < f[victim].Revision {
-			victim = index
+		if known.Revision < f[replacedIndex].Revision {
+			replacedIndex = index
 		}
 	}
-	if f[victim].Revision <= boundary.Revision {
-		f[victim] = boundary
+	if f[replacedIndex].Revision <= boundary.Revision {
+		f[replacedIndex] = boundary
 	}
 }
 

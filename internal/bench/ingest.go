@@ -149,7 +149,7 @@ func (r *ingestRun) measure(ctx context.Context) (Result, error) {
 	}
 	start := time.Now()
 	if r.options.Rate == 0 {
-		err = saturate(ctx, r.crowd, r.gateways, r.options.Duration)
+		err = sendAtFullRate(ctx, r.crowd, r.gateways, r.options.Duration)
 	} else {
 		err = offerRate(ctx, r.crowd, r.gateways, r.options.Duration, r.options.Rate)
 	}

@@ -18,8 +18,8 @@ const (
 	arrivalInterval = 5 * time.Millisecond
 )
 
-// saturate offers as much as the aggregators acknowledge, for duration.
-func saturate(ctx context.Context, crowd *crowd, gateways []*gateway, duration time.Duration) error {
+// sendAtFullRate offers as much as the aggregators acknowledge, for duration.
+func sendAtFullRate(ctx context.Context, crowd *crowd, gateways []*gateway, duration time.Duration) error {
 	group, ctx := errgroup.WithContext(ctx)
 	queues := make([]chan []byte, len(gateways))
 	for index, gateway := range gateways {

@@ -122,7 +122,7 @@ func (h *Host) Run(ctx context.Context) error {
 	})
 	h.workers.Wait()
 	for _, task := range h.tasks {
-		task.abandon()
+		task.cancelTask()
 	}
 	h.storageMutex.Lock() // Wait for an incoming snapshot, so that nothing writes after Run.
 	defer h.storageMutex.Unlock()

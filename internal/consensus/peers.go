@@ -80,14 +80,14 @@ func (h *Host) maintainPeer(p *peer) {
 		case <-p.redialSignal:
 			address = ""
 		case <-ticker.C:
-			if h.forgetIdlePeer(p) {
+			if h.removeIdlePeer(p) {
 				return
 			}
 		}
 	}
 }
 
-func (h *Host) forgetIdlePeer(p *peer) bool {
+func (h *Host) removeIdlePeer(p *peer) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if p.idleReviewCount++; p.idleReviewCount < maxIdleReviewCount {

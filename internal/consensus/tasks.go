@@ -13,8 +13,8 @@ type groupTask struct {
 	group *Group
 }
 
-// abandon completes a task that will not run.
-func (t groupTask) abandon() {
+// cancelTask completes a task that will not run.
+func (t groupTask) cancelTask() {
 	if t.Done != nil {
 		t.Done(nil, ErrStopped)
 	}
@@ -39,7 +39,7 @@ func (h *Host) runTasks() {
 			if err := h.runTask(task); err != nil {
 				h.stop(fmt.Errorf("group %d: %w", task.Group, err))
 				for _, skipped := range tasks[i:] {
-					skipped.abandon()
+					skipped.cancelTask()
 				}
 				return
 			}

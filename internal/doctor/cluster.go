@@ -93,10 +93,10 @@ func checkCoverage(ctx context.Context, api *client.Client) Check {
 	if err != nil {
 		return newCheck("coverage", ResultFailure, "%v", err)
 	}
-	return judgeCoverage(venue.NewReport(v, venue.RadioModel(summary.Radio)).Coverage)
+	return evaluateCoverage(venue.NewReport(v, venue.RadioModel(summary.Radio)).Coverage)
 }
 
-func judgeCoverage(coverage *venue.Coverage) Check {
+func evaluateCoverage(coverage *venue.Coverage) Check {
 	const advice = "add or move gateways; serinth venue check lists more"
 	switch {
 	case coverage == nil:

@@ -73,15 +73,15 @@ func TestMeasurementsAreJudged(t *testing.T) {
 		expected     Result
 		expectedText string
 	}{
-		{judgeSyncLatency([]time.Duration{ms, 100 * ms, 20 * ms}), ResultOK, "median 20ms"},
-		{judgeSyncLatency([]time.Duration{101 * ms, ms, ms}), ResultWarning, "worst 101ms"},
-		{judgeSyncLatency([]time.Duration{21 * ms, ms, 21 * ms}), ResultFailure, "median 21ms"},
+		{evaluateSyncLatency([]time.Duration{ms, 100 * ms, 20 * ms}), ResultOK, "median 20ms"},
+		{evaluateSyncLatency([]time.Duration{101 * ms, ms, ms}), ResultWarning, "worst 101ms"},
+		{evaluateSyncLatency([]time.Duration{21 * ms, ms, 21 * ms}), ResultFailure, "median 21ms"},
 		{checkClock(newCluster(`{"clock_error_ns": 5000000}`)), ResultOK, "5ms, at gateway/4"},
 		{checkClock(newCluster(`{"clock_error_ns": 5001000}`)), ResultFailure, "gateway/4"},
 		{checkClock(&client.Cluster{}), ResultFailure, "UDP"},
-		{judgeCoverage(&venue.Coverage{MinGatewaysPerSeat: 2}), ResultOK, "at least 2"},
-		{judgeCoverage(&venue.Coverage{SingleGateway: finding}), ResultWarning, "North"},
-		{judgeCoverage(&venue.Coverage{Uncovered: finding}), ResultFailure, "3 seats"},
+		{evaluateCoverage(&venue.Coverage{MinGatewaysPerSeat: 2}), ResultOK, "at least 2"},
+		{evaluateCoverage(&venue.Coverage{SingleGateway: finding}), ResultWarning, "North"},
+		{evaluateCoverage(&venue.Coverage{Uncovered: finding}), ResultFailure, "3 seats"},
 	} {
 		expectCheck(t, []Check{test.check}, test.check.Name, test.expectedText, test.expected)
 	}

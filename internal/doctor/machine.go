@@ -47,10 +47,10 @@ func checkSyncLatency(fileSystem platform.FS) Check {
 	if err != nil {
 		return newCheck("fsync", ResultFailure, "%v; run as the node's user, and check the disk", err)
 	}
-	return judgeSyncLatency(durations)
+	return evaluateSyncLatency(durations)
 }
 
-func judgeSyncLatency(durations []time.Duration) Check {
+func evaluateSyncLatency(durations []time.Duration) Check {
 	slices.Sort(durations)
 	median, worst := durations[len(durations)/2], durations[len(durations)-1]
 	figures := fmt.Sprintf("median %v, worst %v", median.Round(10*time.Microsecond), worst.Round(10*time.Microsecond))

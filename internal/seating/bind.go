@@ -97,7 +97,7 @@ func (t *Table) bindAll(requests []Request, isExclusive bool) (unfulfilled []Req
 		}
 	}
 	if isExclusive {
-		defer t.forgetOldRetired()
+		defer t.pruneRetiredBands()
 		isKept := make([]bool, len(t.bandBySeat))
 		for _, request := range requests {
 			if t.isFulfilled(request) {

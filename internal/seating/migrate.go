@@ -54,6 +54,6 @@ func (t *Table) migrate(l *layout, index uint64) *Table {
 			next.records[bandID] = r
 		}
 	}
-	next.forgetOldRetired()
+	next.pruneRetiredBands()
 	return next
 }

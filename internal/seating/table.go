@@ -120,9 +120,9 @@ func (t *Table) readdress(bandID uint32, seat int32) {
 	t.records[bandID] = record{seat, version, uint32(t.Index)}
 }
 
-// forgetOldRetired ends a change that replaces all bindings. It bounds the table over many nights
+// pruneRetiredBands ends a change that replaces all bindings. It bounds the table over many nights
 // by dropping the bands that earlier changes retired, once they outnumber the seats.
-func (t *Table) forgetOldRetired() {
+func (t *Table) pruneRetiredBands() {
 	const minForgottenCount = 10_000
 	isOldRetired := func(bandID uint32, r record) bool { return uint64(r.index) < t.Index && !t.isSeated(bandID, r) }
 	count := 0

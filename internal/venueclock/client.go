@@ -51,14 +51,14 @@ func (c *Client) Run(ctx context.Context) error {
 func (c *Client) Read() Reading {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.core.read(c.socket.now())
+	return c.core.read(c.socket.getLocalTime())
 }
 
 func (c *Client) sendProbe(context.Context) time.Duration {
 	hubs, nonce := c.getHubs(), newNonce()
 	c.hubIndex++
 	c.mutex.Lock()
-	delay := c.core.startProbe(c.socket.now(), nonce)
+	delay := c.core.startProbe(c.socket.getLocalTime(), nonce)
 	c.mutex.Unlock()
 	c.socket.sendRequest(nonce, hubs[c.hubIndex%len(hubs)].Address)
 	return delay
@@ -69,7 +69,7 @@ func (c *Client) handlePacket(packet probePacket, _ net.Addr) probeOutcome {
 		return outcomeUnmatched
 	}
 	c.mutex.Lock()
-	outcome := c.core.handleReply(c.socket.now(), packet)
+	outcome := c.core.handleReply(c.socket.getLocalTime(), packet)
 	c.mutex.Unlock()
 	if outcome == outcomeContradiction {
 		c.logger.Warn("a probe contradicts the clock's holdover interval; resynchronising")

@@ -76,8 +76,8 @@ func (h *hubClock) getRenewal(now radio.LocalTime) (renewal, bool) {
 	return renewal{Term: h.state.GetTerm().Number, LeaseFrame: radio.GetFrameAt(h.tracker.read(now).Time.Add(leaseDuration))}, true
 }
 
-// answer returns the reply to a probe.
-func (h *hubClock) answer(now radio.LocalTime) probeReply {
+// buildReply returns the reply to a probe.
+func (h *hubClock) buildReply(now radio.LocalTime) probeReply {
 	reply := probeReply{isMasterLost: h.election.isMasterLost}
 	if reading := h.tracker.read(now); reading.IsSynchronized {
 		reply.scale, reply.time, reply.errorBound = h.tracker.current.scale, reading.Time, reading.Error

@@ -174,7 +174,7 @@ func (m *model) send(from, to *modelNode, deliver func()) {
 
 func (m *model) sendProbe(from *modelNode, hub *modelHub, nonce uint64, handle func(probePacket)) {
 	m.send(from, &hub.modelNode, func() {
-		packet := probePacket{nonce: nonce, isReply: true, reply: hub.core.answer(hub.clock.read(m.now))}
+		packet := probePacket{nonce: nonce, isReply: true, reply: hub.core.buildReply(hub.clock.read(m.now))}
 		m.send(&hub.modelNode, from, func() { handle(packet) })
 	})
 }

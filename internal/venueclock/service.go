@@ -72,7 +72,7 @@ func (s *Service) Run(ctx context.Context) error {
 // local time. Reading the time under the lock keeps it from decreasing.
 func (s *Service) lockCore() radio.LocalTime {
 	s.mutex.Lock()
-	now := s.socket.now()
+	now := s.socket.getLocalTime()
 	s.core.setState(now, s.State.Get())
 	return now
 }
@@ -90,7 +90,7 @@ func (s *Service) handlePacket(packet probePacket, source net.Addr) probeOutcome
 		defer s.mutex.Unlock()
 		return s.core.handleReply(now, packet)
 	}
-	reply := s.core.answer(now)
+	reply := s.core.buildReply(now)
 	s.mutex.Unlock()
 	s.socket.send(probePacket{nonce: packet.nonce, isReply: true, reply: reply}, source)
 	return outcomeAnswered
@@ -145,7 +145,7 @@ func (s *Service) submitClaim(ctx context.Context, proposed claim) {
 func (s *Service) confirmTerm(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
 	defer cancel()
-	startedAt := s.socket.now()
+	startedAt := s.socket.getLocalTime()
 	if err := s.machine.ReadBarrier(ctx); err != nil {
 		return err
 	}

@@ -77,7 +77,7 @@ func openSocket(env *platform.Environment, read func() Reading) (*socket, error)
 	}, nil
 }
 
-func (s *socket) now() radio.LocalTime { return radio.LocalTime(s.clock.Now()) }
+func (s *socket) getLocalTime() radio.LocalTime { return radio.LocalTime(s.clock.Now()) }
 
 func (s *socket) count(outcome probeOutcome) { s.outcomes.WithLabelValues(string(outcome)).Inc() }
 

@@ -35,7 +35,7 @@ func main() {
 	flag.BoolVar(&o.isLagChecked, "check-lag", true, "check the delays of totals and evacuations; turn it off if faults from outside overlap")
 	flag.Parse()
 
-	operations, err := obtainHistory(o)
+	operations, err := readOrRecordHistory(o)
 	if err != nil {
 		log.Print(err)
 		os.Exit(2)
@@ -51,7 +51,7 @@ func main() {
 	}
 }
 
-func obtainHistory(o options) ([]operation, error) {
+func readOrRecordHistory(o options) ([]operation, error) {
 	if o.replayFile != "" {
 		return readHistoryFile(o.replayFile)
 	}

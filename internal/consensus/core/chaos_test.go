@@ -134,12 +134,12 @@ func (c *chaos) injectFault() {
 		n.syncTime = c.drawDuration(300 * time.Millisecond)
 		c.schedule(duration, func() { n.syncTime = time.Millisecond })
 	default:
-		c.disturbLinks(n, duration)
+		c.degradeLinks(n, duration)
 	}
 }
 
-// disturbLinks blocks, or holds back, some or all links between a set of nodes and the others.
-func (c *chaos) disturbLinks(n *simulatedNode, duration time.Duration) {
+// degradeLinks blocks, or holds back, some or all links between a set of nodes and the others.
+func (c *chaos) degradeLinks(n *simulatedNode, duration time.Duration) {
 	side := drawValue(c.simulation, 1<<n.id, c.random.IntN(1<<len(c.nodes)))
 	isHeld, share := c.drawBool(0.5), drawValue(c.simulation, 1, 1, 0.5)
 	for from := range c.nodes {

@@ -56,7 +56,7 @@ func (r *replica) tickPlacement() {
 		for _, id := range r.listSuccessors(n.config.ID) {
 			if n.isSlowerThan(id) && r.isReadyToLead(id) {
 				r.startHandover(id)
-				r.hastenHandover(id)
+				r.forceHandover(id)
 				return
 			}
 		}
@@ -86,9 +86,9 @@ func (r *replica) startHandover(successor NodeID) {
 	r.getRaw().TransferLeader(successor)
 }
 
-// hastenHandover tells successor to campaign without the library's wait for its acknowledgement, which
+// forceHandover tells successor to campaign without the library's wait for its acknowledgement, which
 // would cross a poor link twice. The entries already sent arrive first; their proposers will have to retry.
-func (r *replica) hastenHandover(successor NodeID) {
+func (r *replica) forceHandover(successor NodeID) {
 	r.processReady()
 	if health := &r.node.health; health.roundTrip == health.delay && r.getProgress(successor).Next > r.log.getLast().Index {
 		r.sendMessage(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(r.node.config.ID), To: &successor, Term: new(r.log.state.Term)})

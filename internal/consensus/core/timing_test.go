@@ -81,14 +81,14 @@ func TestSingleFault(t *testing.T) {
 			for seed := range *trialCount {
 				runScript(t, func() {
 					s := startSteadyCluster(seed, 6)
-					victim := s.nodes[1]
-					test.inject(victim)
+					target := s.nodes[1]
+					test.inject(target)
 					stalls = append(stalls, s.measureLongestStall(duration-100*time.Millisecond))
 					if second, third := s.countLedGroups(s.nodes[2]), s.countLedGroups(s.nodes[3]); second+third != 6 || second < 2 || third < 2 {
 						t.Errorf("seed %d: the healthy nodes lead %d and %d groups, expected all 6 and at least 2 each", seed, second, third)
 					}
-					s.links, victim.syncTime = [maxNodeCount + 1][maxNodeCount + 1]link{}, time.Millisecond
-					victim.startProcess()
+					s.links, target.syncTime = [maxNodeCount + 1][maxNodeCount + 1]link{}, time.Millisecond
+					target.startProcess()
 					s.runUntil("the preferred leaders lead again", 10*time.Second, s.hasPreferredLeaders)
 				})
 			}

@@ -113,7 +113,7 @@ func (l *listener) poll(rank int) time.Duration {
 func (l *listener) sampleFrame(rank int, epoch, frame uint32) {
 	l.sampledFrame = frame
 	isLimiterOff := l.service.desk.Playback.GetTimeline().GetEntry(frame).IsLimiterOff
-	p := l.sampler.sample(frame, l.canvases, l.layout.seatMaps, func(frame uint32, rgb []byte) bool { return l.limiter.Admit(frame, rgb) || isLimiterOff })
+	p := l.sampler.samplePicture(frame, l.canvases, l.layout.seatMaps, func(frame uint32, rgb []byte) bool { return l.limiter.Admit(frame, rgb) || isLimiterOff })
 	if p != nil {
 		p.epoch, p.portVersion = epoch, l.layout.PortVersion
 		l.service.sampled.Set(p)

@@ -131,7 +131,7 @@ func TestSourceIsResampledByTime(t *testing.T) {
 			expected := []byte{byte(sourceFrame >> 8), byte(sourceFrame)}
 			previous := s.admitted
 			c.write(0, expected)
-			p := s.sample(firstFrame+index, []*canvas{c}, []seatMap{nil}, admitAll)
+			p := s.samplePicture(firstFrame+index, []*canvas{c}, []seatMap{nil}, admitAll)
 			if !bytes.Equal(p.pixels, expected) || previous != nil && hasSamePixels(p, previous) != bytes.Equal(previous.pixels, expected) {
 				t.Fatalf("at %d Hz, frame %d has pixels %v after %v, expected %v, shared if unchanged", rate, index, p.pixels, previous.pixels, expected)
 			}
@@ -143,11 +143,11 @@ func TestSamplerPrefersTheFirstInputThatIsNotLost(t *testing.T) {
 	canvases := []*canvas{{}, {pixels: []byte{1}, receivedAt: 1, lostAt: getSampleTime(firstFrame + 10)}, {pixels: []byte{2}, receivedAt: 1, lostAt: getSampleTime(firstFrame + 20)}}
 	var s sampler
 	for index, expected := range map[uint32]uint8{9: 1, 10: 2, 49: 2} {
-		if p := s.sample(firstFrame+index, canvases, make([]seatMap, 3), admitAll); p.input != expected || p.pixels[0] != expected {
+		if p := s.samplePicture(firstFrame+index, canvases, make([]seatMap, 3), admitAll); p.input != expected || p.pixels[0] != expected {
 			t.Errorf("frame %d is %+v, expected input %d", index, p, expected)
 		}
 	}
-	if p := s.sample(firstFrame+51, canvases, make([]seatMap, 3), admitAll); p != nil {
+	if p := s.samplePicture(firstFrame+51, canvases, make([]seatMap, 3), admitAll); p != nil {
 		t.Errorf("a source that was lost over a second ago is still relayed: %+v", p)
 	}
 }
@@ -160,7 +160,7 @@ func TestStrobeIsLimitedToThreeFlashesASecond(t *testing.T) {
 	flashCount, previous := 0, byte(0)
 	for index := range uint32(10 * radio.FrameRate) {
 		c.write(0, bytes.Repeat([]byte{byte(index % 2 * 255)}, len(c.pixels)))
-		level := s.sample(firstFrame+index, []*canvas{c}, []seatMap{nil}, limiter.Admit).pixels[0]
+		level := s.samplePicture(firstFrame+index, []*canvas{c}, []seatMap{nil}, limiter.Admit).pixels[0]
 		if level > previous {
 			flashCount++
 		}

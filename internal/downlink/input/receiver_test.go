@@ -250,7 +250,7 @@ func TestFramesTornByAStallAreNotSampled(t *testing.T) {
 			if sendFrame(h, byte(index+1), step.isWhole); step.endsStall {
 				h.recordGap(h.now)
 			}
-			pixels := s.sample(getSampleFrame(h.now), []*canvas{&h.canvas}, []seatMap{nil}, admitAll).pixels
+			pixels := s.samplePicture(getSampleFrame(h.now), []*canvas{&h.canvas}, []seatMap{nil}, admitAll).pixels
 			if pixels[0] != step.expected || pixels[510] != step.expected {
 				t.Errorf("%s, step %d: levels are %d and %d, expected %d", protocolName, index, pixels[0], pixels[510], step.expected)
 			}

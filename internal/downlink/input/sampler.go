@@ -20,9 +20,9 @@ type sampler struct {
 	snapshots, seatColors [maxInputCount][]byte
 }
 
-// sample returns the picture of frame, from the first canvas whose source is not lost, or else the one
+// samplePicture returns the picture of frame, from the first canvas whose source is not lost, or else the one
 // that was lost last. It returns nil if there is nothing new to tell the other hubs.
-func (s *sampler) sample(frame uint32, canvases []*canvas, seatMaps []seatMap, admit flashLimiter) *picture {
+func (s *sampler) samplePicture(frame uint32, canvases []*canvas, seatMaps []seatMap, admit flashLimiter) *picture {
 	now, chosen := getSampleTime(frame), -1
 	for index, c := range canvases {
 		if len(c.pixels) > 0 && c.receivedAt != 0 && (chosen < 0 || canvases[chosen].lostAt <= now && c.lostAt > canvases[chosen].lostAt) {

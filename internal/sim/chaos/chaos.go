@@ -55,7 +55,7 @@ type drawer struct {
 	expendableMachine int
 }
 
-func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
+func drawChoice[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
 
 func (d *drawer) drawGap(mean time.Duration) time.Duration {
 	return time.Duration(d.random.ExpFloat64() * float64(mean)).Round(time.Millisecond)
@@ -66,7 +66,7 @@ func (d *drawer) drawDuration(shortest, longest time.Duration) time.Duration {
 }
 
 func (d *drawer) drawCue(at time.Duration) scenario.Cue {
-	cue := scenario.Cue{At: at, Effect: pick(d.random, "noise", "noise", "solid", "wave", "rainbow")}
+	cue := scenario.Cue{At: at, Effect: drawChoice(d.random, "noise", "noise", "solid", "wave", "rainbow")}
 	if cue.Effect == "solid" {
 		cue.Params = map[string]any{"color": fmt.Sprintf("#%06x", d.random.IntN(1<<24))}
 	}
@@ -81,7 +81,7 @@ func getMachine(index int) scenario.Target { return scenario.Target(fmt.Sprintf(
 
 // drawServer returns a target that has a disk.
 func (d *drawer) drawServer() scenario.Target {
-	return pick(d.random, scenario.TargetLeader, d.drawNode(config.RoleHub), d.drawNode(config.RoleAggregator), getMachine(d.random.IntN(d.scenario.CountMachines())))
+	return drawChoice(d.random, scenario.TargetLeader, d.drawNode(config.RoleHub), d.drawNode(config.RoleAggregator), getMachine(d.random.IntN(d.scenario.CountMachines())))
 }
 
 func (d *drawer) drawTarget() scenario.Target {
@@ -98,7 +98,7 @@ func (d *drawer) drawExpendable() scenario.Target {
 	for _, name := range d.scenario.ResolveTargets(scenario.Targets{machine}, "") {
 		choices = append(choices, scenario.Target(name))
 	}
-	return pick(d.random, choices...)
+	return drawChoice(d.random, choices...)
 }
 
 // drawPowerCut returns one target, or every machine at once in one case of four.
@@ -116,14 +116,14 @@ func (d *drawer) drawPowerCut() scenario.Targets {
 func (d *drawer) drawEvent(at, duration time.Duration) scenario.Event {
 	random, gateway := d.random, scenario.Targets{d.drawNode(config.RoleGateway)}
 	event := scenario.Event{At: at, Duration: duration, Targets: scenario.Targets{d.drawTarget()}}
-	event.Action = pick(random,
+	event.Action = drawChoice(random,
 		scenario.ActionKill, scenario.ActionKill, scenario.ActionKill, scenario.ActionPowerLoss, scenario.ActionPowerLoss,
 		scenario.ActionPause, scenario.ActionPause, scenario.ActionPartition, scenario.ActionPartition, scenario.ActionSlowLink,
 		scenario.ActionSlowDisk, scenario.ActionFullDisk, scenario.ActionStepClock,
 		scenario.ActionRebootBands, scenario.ActionScaleReports, scenario.ActionReplayReports)
 	switch event.Action {
 	case scenario.ActionKill:
-		if event.Disk = pick(random, scenario.DiskKeep, scenario.DiskKeep, scenario.DiskEmpty, scenario.DiskStale, scenario.DiskCorrupt); event.Disk != scenario.DiskKeep {
+		if event.Disk = drawChoice(random, scenario.DiskKeep, scenario.DiskKeep, scenario.DiskEmpty, scenario.DiskStale, scenario.DiskCorrupt); event.Disk != scenario.DiskKeep {
 			event.Targets = scenario.Targets{d.drawExpendable()}
 		}
 	case scenario.ActionPowerLoss:
@@ -132,13 +132,13 @@ func (d *drawer) drawEvent(at, duration time.Duration) scenario.Event {
 		event.OneWay = random.IntN(2) == 0
 	case scenario.ActionSlowLink:
 		event.Delay, event.Jitter = d.drawDuration(5*time.Millisecond, time.Second), d.drawDuration(0, 50*time.Millisecond)
-		event.Loss = pick(random, 0, 0.01, 0.2)
+		event.Loss = drawChoice(random, 0, 0.01, 0.2)
 	case scenario.ActionSlowDisk:
 		event.Targets, event.Delay = scenario.Targets{d.drawServer()}, d.drawDuration(10*time.Millisecond, 2*time.Second)
 	case scenario.ActionFullDisk:
 		event.Targets = scenario.Targets{d.drawServer()}
 	case scenario.ActionStepClock:
-		event.Offset = pick[time.Duration](random, -1, 1) * pick(random, 30*time.Millisecond, time.Second, time.Hour)
+		event.Offset = drawChoice[time.Duration](random, -1, 1) * drawChoice(random, 30*time.Millisecond, time.Second, time.Hour)
 	case scenario.ActionRebootBands:
 		event.Targets, event.Count, event.Burst = gateway, 1+random.IntN(1+d.scenario.Venue.BandCount/8), true
 	case scenario.ActionScaleReports:

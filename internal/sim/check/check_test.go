@@ -105,7 +105,7 @@ func newKill(start, end int64, nodes ...config.Name) world.Fault {
 
 func addLateReport(r *run, heardSecond int64) {
 	tracker := newLagTracker(0, 1)
-	tracker.offer(lagSample{7, reportID{1, 1, 5, 0}, heardSecond * second})
+	tracker.considerSample(lagSample{7, reportID{1, 1, 5, 0}, heardSecond * second})
 	tracker.addRead(1, []client.Band{{BandID: 7, BootCount: 1, Sequence: 4}}, heardSecond*second+1)
 	tracker.addRead(1, []client.Band{{BandID: 7, BootCount: 1, Sequence: 5}}, heardSecond*second+lagLimit+1)
 	r.regions[0].Lag = tracker.result

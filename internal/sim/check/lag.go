@@ -56,8 +56,8 @@ func newLagTracker(regionIndex, regionCount int) *lagTracker {
 	return &lagTracker{result: newLagResult(), turn: int64(regionIndex % turnCount), turnCount: int64(turnCount)}
 }
 
-// offer considers a report that a healthy gateway has just heard for the first time.
-func (t *lagTracker) offer(sample lagSample) {
+// considerSample considers a report that a healthy gateway has just heard for the first time.
+func (t *lagTracker) considerSample(sample lagSample) {
 	if sample.heardAt >= t.dueAt && sample.heardAt/lagTurnLength%t.turnCount == t.turn && len(t.pending) < maxLagSampleCount {
 		t.pending = append(t.pending, sample)
 		t.dueAt = sample.heardAt + lagSampleInterval

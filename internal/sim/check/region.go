@@ -140,7 +140,7 @@ func (r *Region) RecordReports(reports []HeardReport) {
 		if r.ledgers[heard.Band].addHeard(id, !isHeardByHealthy) && state.GetPhase(heard.At) == world.PhaseShow {
 			addToSecond(&r.heardReports, heard.At-state.ShowStart, 1)
 			if isHeardByHealthy {
-				r.lag.offer(lagSample{r.bandIDs[heard.Band], id, heard.At - state.ShowStart})
+				r.lag.considerSample(lagSample{r.bandIDs[heard.Band], id, heard.At - state.ShowStart})
 			}
 		}
 	}

@@ -54,8 +54,8 @@ func NewSequentialAllocator(basePort int) PortAllocator {
 // hostRange is the hosts from first to before first+count.
 type hostRange struct{ first, count int }
 
-// spread returns the host of item index among itemCount items, keeping neighbouring items together.
-func (r hostRange) spread(index, itemCount int) int { return r.first + index*r.count/itemCount }
+// getHostIndex returns the host of item index among itemCount items, keeping neighbouring items together.
+func (r hostRange) getHostIndex(index, itemCount int) int { return r.first + index*r.count/itemCount }
 
 // NewPlan places hub N and aggregator N on host N, the coordinator on the next host, and crowds and
 // gateways on the rest. With no more hosts than hub machines, all roles share all hosts.
@@ -82,11 +82,11 @@ func NewPlan(s *scenario.Scenario, v *venue.Venue, hosts []string, allocate Port
 	crowdCount = min(crowdCount, len(tiling.Tiles))
 	for index := range crowdCount {
 		crowd := newCrowd(v, tiling, s.Radio.RangeM, index, crowdCount)
-		crowd.Member = builder.addNode(config.NewName(config.RoleCrowd, index), crowdHosts.spread(index, crowdCount))
+		crowd.Member = builder.addNode(config.NewName(config.RoleCrowd, index), crowdHosts.getHostIndex(index, crowdCount))
 		plan.Crowds = append(plan.Crowds, crowd)
 	}
 	for index := range v.Gateways {
-		builder.addNode(config.NewName(config.RoleGateway, index), gatewayHosts.spread(index, len(v.Gateways)))
+		builder.addNode(config.NewName(config.RoleGateway, index), gatewayHosts.getHostIndex(index, len(v.Gateways)))
 	}
 	return plan, builder.err
 }

@@ -76,7 +76,7 @@ func (f *Filter) Admit(copies []byte, ticket *Ticket) {
 	awaitedCount := 0
 	for position := range indexes {
 		if position%prefetchCount == 0 {
-			f.guessSlots(copies[position*radio.ReportSize:], indexes[position:min(position+prefetchCount, copyCount)])
+			f.predictSlots(copies[position*radio.ReportSize:], indexes[position:min(position+prefetchCount, copyCount)])
 		}
 		report := (*radio.RawReport)(copies[position*radio.ReportSize:])
 		slot := uint16(indexes[position])
@@ -104,9 +104,9 @@ func (f *Filter) getBucket(report *radio.RawReport) (bucket *[bucketSize]uint32,
 	return &f.buckets[mac>>(64-bucketBits)], uint32(mac) &^ (ringSize - 1)
 }
 
-// guessSlots sets each of slots to where its copy probably is, and loads that memory. As in prefetchBands,
+// predictSlots sets each of slots to where its copy probably is, and loads that memory. As in prefetchBands,
 // its loops have no unpredictable branch, so their cache misses overlap.
-func (f *Filter) guessSlots(copies []byte, slots []uint32) {
+func (f *Filter) predictSlots(copies []byte, slots []uint32) {
 	for position := range slots {
 		bucket, tag := f.getBucket((*radio.RawReport)(copies[position*radio.ReportSize:]))
 		// Only an element with an equal tag is below ringSize after the XOR.

@@ -47,7 +47,7 @@ func getNumbers(reports []byte) (numbers []uint32) {
 	return numbers
 }
 
-func (f *fixture) hear(count int) {
+func (f *fixture) addCopies(count int) {
 	packets := slices.Collect(slices.Chunk(make([]byte, count*radio.ReportSize), radio.ReportSize))
 	for _, packet := range packets {
 		binary.LittleEndian.PutUint32(packet, f.copyCount)
@@ -78,7 +78,7 @@ func (f *fixture) flushTo(to *link) (batches []ingest.Batch) {
 	return batches
 }
 
-func (f *fixture) answer(from *link, batchID uint32, runs ...ingest.VerdictRun) {
+func (f *fixture) sendVerdicts(from *link, batchID uint32, runs ...ingest.VerdictRun) {
 	if err := f.handleVerdicts(f.now, from, batchID, runs); err != nil {
 		f.t.Fatalf("answer batch %d: %v", batchID, err)
 	}
@@ -91,14 +91,14 @@ func repeatVerdict(verdict dedup.Verdict, count int) ingest.VerdictRun {
 func TestEachVerdictSettlesItsOwnCopies(t *testing.T) {
 	f := newFixture(t, 1)
 	leader := f.connect(0, 1)
-	f.hear(6)
+	f.addCopies(6)
 	f.addPackets(f.now, [][]byte{make([]byte, radio.ReportSize-1), nil})
-	f.answer(leader, f.flushTo(leader)[0].ID, repeatVerdict(dedup.VerdictAcknowledged, 2), repeatVerdict(dedup.VerdictRetryLater, 1),
+	f.sendVerdicts(leader, f.flushTo(leader)[0].ID, repeatVerdict(dedup.VerdictAcknowledged, 2), repeatVerdict(dedup.VerdictRetryLater, 1),
 		repeatVerdict(dedup.VerdictBadMAC, 1), repeatVerdict(dedup.VerdictNotLeader, 1), repeatVerdict(dedup.VerdictCount, 1))
 	if expected := (Status{Heard: 8, Acknowledged: 2, Refused: 4, Malformed: 2, Queued: 2, Resent: 2}); f.getStatus(f.now) != expected {
 		t.Errorf("status is %+v, expected %+v", f.getStatus(f.now), expected)
 	}
-	f.hear(1)
+	f.addCopies(1)
 	if batches := f.flushTo(leader); len(batches) != 1 || !slices.Equal(getNumbers(batches[0].Copies), []uint32{6}) {
 		t.Errorf("during the backoff the flush has %v, expected only the fresh copy", batches)
 	}
@@ -114,7 +114,7 @@ func TestEachVerdictSettlesItsOwnCopies(t *testing.T) {
 func TestSilentLeaderIsLeftWhenItsSuccessorAnnounces(t *testing.T) {
 	f := newFixture(t, 1)
 	paused, successor := f.connect(0, 1), f.connect(1, 0)
-	f.hear(3)
+	f.addCopies(3)
 	original := f.flushTo(paused)[0]
 	if !f.announce(successor, 2) {
 		t.Error("a higher term is not reported as a new leader")
@@ -126,8 +126,8 @@ func TestSilentLeaderIsLeftWhenItsSuccessorAnnounces(t *testing.T) {
 	if len(resent) != 1 || !slices.Equal(resent[0].Copies, original.Copies) {
 		t.Fatalf("successor got %v, expected the unanswered batch", resent)
 	}
-	f.answer(paused, original.ID, repeatVerdict(dedup.VerdictRetryLater, 3))
-	f.answer(successor, resent[0].ID, repeatVerdict(dedup.VerdictAcknowledged, 3))
+	f.sendVerdicts(paused, original.ID, repeatVerdict(dedup.VerdictRetryLater, 3))
+	f.sendVerdicts(successor, resent[0].ID, repeatVerdict(dedup.VerdictAcknowledged, 3))
 	if status := f.getStatus(f.now); status.Acknowledged != 3 || status.Queued != 0 || paused.usedCredit != 0 {
 		t.Errorf("status is %+v, and the old leader's link uses %d credit", status, paused.usedCredit)
 	}
@@ -135,10 +135,10 @@ func TestSilentLeaderIsLeftWhenItsSuccessorAnnounces(t *testing.T) {
 
 func TestFreshCopiesPrecedeALimitedBacklog(t *testing.T) {
 	f := newFixture(t, 1)
-	f.hear(8 * ingest.MaxBatchSize)
+	f.addCopies(8 * ingest.MaxBatchSize)
 	f.flush(f.now)
 	leader := f.connect(0, 1)
-	f.hear(1)
+	f.addCopies(1)
 	var firstNumbers []uint32
 	for _, batch := range f.flushTo(leader) {
 		firstNumbers = append(firstNumbers, getNumbers(batch.Copies)[0])
@@ -150,9 +150,9 @@ func TestFreshCopiesPrecedeALimitedBacklog(t *testing.T) {
 
 func TestOverflowDropsTheOldestAndCountsThem(t *testing.T) {
 	f := newFixture(t, 3)
-	f.hear(QueueCapacity + 10) // Without a backlog, the newest have to go.
+	f.addCopies(QueueCapacity + 10) // Without a backlog, the newest have to go.
 	f.flush(f.now)
-	f.hear(1000)
+	f.addCopies(1000)
 	status := f.getStatus(f.now)
 	if status.Queued > QueueCapacity || status.Dropped < 1010 || status.Dropped > 1010+ingest.MaxBatchSize {
 		t.Errorf("status is %+v", status)
@@ -165,7 +165,7 @@ func TestOverflowDropsTheOldestAndCountsThem(t *testing.T) {
 func TestWrongAnswerSettlesNothing(t *testing.T) {
 	f := newFixture(t, 1)
 	leader := f.connect(0, 1)
-	f.hear(3)
+	f.addCopies(3)
 	batchID := f.flushTo(leader)[0].ID
 	for answeredID, count := range map[uint32]int{batchID: 4, batchID + 1: 3, batchID + 2: 0} {
 		if err := f.handleVerdicts(f.now, leader, answeredID, []ingest.VerdictRun{repeatVerdict(dedup.VerdictAcknowledged, count)}); err == nil {
@@ -191,11 +191,11 @@ func TestEveryCopyGetsExactlyOneOutcome(t *testing.T) {
 		answerAll := func(from *link, getVerdict func() dedup.Verdict) {
 			for _, batchID := range slices.Sorted(maps.Keys(from.batches)) {
 				count := from.batches[batchID].copyCount
-				f.answer(from, batchID, repeatVerdict(getVerdict(), count/2), repeatVerdict(getVerdict(), count-count/2))
+				f.sendVerdicts(from, batchID, repeatVerdict(getVerdict(), count/2), repeatVerdict(getVerdict(), count-count/2))
 			}
 		}
 		t.Repeat(map[string]func(*rapid.T){
-			"hear":       func(t *rapid.T) { f.hear(rapid.IntRange(1, 7000).Draw(t, "count")) },
+			"hear":       func(t *rapid.T) { f.addCopies(rapid.IntRange(1, 7000).Draw(t, "count")) },
 			"flush":      func(*rapid.T) { f.now += overloadBackoff / 2; f.flush(f.now) },
 			"connect":    func(t *rapid.T) { f.connect(drawIndex(t), rapid.Uint64Range(0, 9).Draw(t, "term")) },
 			"announce":   func(t *rapid.T) { f.announce(drawLink(t), rapid.Uint64Range(0, 9).Draw(t, "term")) },

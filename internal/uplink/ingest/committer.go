@@ -55,7 +55,7 @@ func newCommitter(node *config.Node, replicas replica.Shards, metrics *metrics) 
 // admit takes over admitted and answers it, now or later. It borrows the batch's copies.
 func (c *committer) admit(batch Batch, admitted *request) {
 	if !c.replicas.GetStatus(batch.Shard).IsLeader {
-		answerWhole(admitted, batch, dedup.VerdictNotLeader)
+		answerBatch(admitted, batch, dedup.VerdictNotLeader)
 		return
 	}
 	c.filterBatch(batch, admitted)
@@ -69,7 +69,7 @@ func (c *committer) filterBatch(batch Batch, admitted *request) {
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	if len(shard.waiting) >= maxWaitingCount {
-		answerWhole(admitted, batch, dedup.VerdictRetryLater)
+		answerBatch(admitted, batch, dedup.VerdictRetryLater)
 		return
 	}
 	if shard.filter == nil {
@@ -82,16 +82,16 @@ func (c *committer) filterBatch(batch Batch, admitted *request) {
 	c.scheduleProposal(shard)
 }
 
-func answerWhole(answered *request, batch Batch, verdict dedup.Verdict) {
+func answerBatch(answered *request, batch Batch, verdict dedup.Verdict) {
 	answered.runs = append(answered.runs, VerdictRun{verdict, batch.GetCopyCount()})
-	answered.session.answer(answered)
+	answered.session.queueAnswer(answered)
 }
 
 // tryAnswer answers waiting if all its verdicts are known. It requires the mutex.
 func (s *shardFilter) tryAnswer(waiting *request) (isAnswered bool) {
 	if s.verdicts, isAnswered = s.filter.Complete(s.verdicts[:0], &waiting.ticket); isAnswered {
 		waiting.runs = appendRuns(waiting.runs, s.verdicts)
-		waiting.session.answer(waiting)
+		waiting.session.queueAnswer(waiting)
 	}
 	return isAnswered
 }

@@ -96,9 +96,9 @@ func (s *session) handleBatch(batch Batch) error {
 	return nil
 }
 
-// answer takes over a request whose runs are set. It never blocks. A plain acknowledgement only frees
+// queueAnswer takes over a request whose runs are set. It never blocks. A plain acknowledgement only frees
 // the gateway's memory, so it waits for flushAnswers unless the gateway could run short of credit.
-func (s *session) answer(answered *request) {
+func (s *session) queueAnswer(answered *request) {
 	isAcknowledged := len(answered.runs) == 1 && answered.runs[0].Verdict == dedup.VerdictAcknowledged
 	canWait := isAcknowledged && !answered.isUrgent && s.usedCredit.Load() < int64(s.server.routes.Load().Credit/4)
 	s.mutex.Lock()
