@@ -52,6 +52,17 @@ These runs predate the fixes below, so a single stall in a row may be finding 2.
    That last part is a timeout, so an old disk of that kind **and** a partition at its start can still go wrong. Waiting without limit would stop every single-node cluster.
 5. **Seed 29,411:** a voter with an empty disk was removed, and the leader's disk was damaged before the third voter had stored that the removal was committed.
    To the survivors that is two lost disks of three, so they refused to continue. The commit index is now written at each membership change, which narrows this window but cannot close it. `cluster recover` resolves it.
+6. **Seed 194,155:** two of four voters had empty disks and abstained, so nobody could win. They now vote, for an up-to-date candidate, when no quorum exists without them.
+7. **Seed 164,555, and three more after the first fix:** going from three voters to two, the removal committed on the leader and the leaving voter. Committed entries were then on one voter,
+   and one lost disk stopped the group. Requiring the remaining voters to be up to date beforehand was not enough. The leaving voter's acknowledgements now stop short of its own removal.
+
+| Code | Seeds | Wrong answers | Groups that did not recover |
+|---|---|---|---|
+| After finding 4 | 50,000 | 0 | 4 (I examined one) |
+| After finding 5 | 95,000 | 0 | 5 (I examined four) |
+| After 6, and the first fix of 7 | 60,000 | 0 | 3 |
+| Final | the same 60,000, with 427,000 data losses | 0 | 0 |
+
+Finding 5 remains possible: two of the 95,000 were of that kind.
 
 Seeds are numbered for the code of their time; any change of timing gives them other runs.
-

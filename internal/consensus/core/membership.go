@@ -41,6 +41,19 @@ func (r *replica) findPendingChanges() (lastIndex uint64, addedVoters []NodeID) 
 	return lastIndex, addedVoters
 }
 
+// limitAcknowledgement keeps a leaving voter's acknowledgement from committing its removal, or anything after it.
+// Of an odd number of voters, it would otherwise leave those entries on only half of the remaining ones.
+func (r *replica) limitAcknowledgement(response *pb.Message) {
+	if response.GetReject() || len(r.log.membership.Voters)%2 == 0 || !r.log.membership.HasVoter(response.GetFrom()) {
+		return
+	}
+	for _, entry := range r.log.getEntriesAfter(r.applied.Index) {
+		if entry.GetType() != pb.EntryNormal && decodeMembershipChange(entry).GetNodeId() == response.GetFrom() {
+			response.Index = new(min(response.GetIndex(), entry.GetIndex()-1))
+		}
+	}
+}
+
 // Validate refuses a membership without voters, or one that lists a node twice.
 func (m Membership) Validate() error {
 	members := mergeNodes(m.Voters, m.Learners)

@@ -313,3 +313,20 @@ func TestVoterStaysUntilTheRemainingQuorumHasTheLog(t *testing.T) {
 		s.runUntil("node 3 is removed", time.Second, func() bool { return !leader.getStatus().Membership.HasVoter(3) })
 	})
 }
+
+func TestLeavingVoterDoesNotCommitItsOwnRemoval(t *testing.T) {
+	runScript(t, func() {
+		s := startSteadyCluster(1, 1)
+		s.isDropped = func(_ core.NodeID, envelope core.Envelope) bool {
+			return envelope.Peer == 2 && envelope.Raft.GetType() == pb.MsgApp
+		}
+		leader := s.nodes[1]
+		leader.process.core.SetTargetMembership(0, core.Membership{Voters: []core.NodeID{1, 2}, Version: 1})
+		s.runFor(time.Second)
+		if pending := leader.process.core.DescribeReplica(0); pending.ChangeIndex == 0 || len(pending.Voters) != 3 {
+			t.Errorf("state is %+v, expected the removal to wait for node 2", pending)
+		}
+		s.isDropped = nil
+		s.runUntil("node 3 is removed", time.Second, func() bool { return !leader.getStatus().Membership.HasVoter(3) })
+	})
+}
