@@ -23,7 +23,7 @@ Three hubs and three aggregators on 7 cores of a shared, loaded machine, through
 
 | | 62,000 | 1,000,000 |
 |---|---|---|
-| Venue import | 0.3 to 0.4 s | 4.1 to 8.9 s over the session; the CLI's own parsing and check were about half |
+| Venue import | 0.3 to 0.4 s | 4.1 to 8.9 s in several runs; the CLI's own parsing and check were about half |
 | Bulk binding of every seat | 0.25 s | 3.8 s |
 | One swap | 33 ms | 57 ms |
 | 50 gates at once, Go client | 2,760 scans/s, p99 28 ms | 860 scans/s, p99 184 ms |
