@@ -21,7 +21,7 @@ A closed connection counts as a timeout.
 |---|---|---|
 | Kill | 23 ms | 34 ms |
 | Pause, partition, power loss, 800 ms delay | 163 ms | 193 ms |
-| Sends but cannot receive | 452 ms | 483 ms |
+| Sends but cannot receive | 253 ms | 284 ms |
 
 With 12 aggregators and 24 shards on real processes, a killed, slow-disk or lossy aggregator's two shards went to two different nodes, and all had two again within 5 s of the fault's end. Worst lag: 235 ms, one run.
 
@@ -33,7 +33,7 @@ Voters exchange pings with their own delay: the longer of sync time and best rou
 |---|---|---|
 | Least of three round trips | 272, 1,068 ms | 1,962 and 1,110 ms |
 | Moving mean that includes overdue echoes; step down if the handover times out | 233, 572 ms | 579, 773, 794 ms |
-| Tell the successor to campaign without waiting for its acknowledgement | 113, 432 ms | 369, 357, 623 ms |
+| Tell the successor to campaign without waiting for its acknowledgement | 113, 483 ms | 369, 357, 623 ms |
 
 The minimum was meant to ignore outliers, but on a lossy link the outliers are the fault. The real runs were on different machines and loads, so compare them loosely.
 Deciding after 60 ms instead of 100 gained 1 ms at the median, and halving the mean's time constant 10 ms. Together with dropping the check that the successor is up to date,

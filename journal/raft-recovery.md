@@ -55,14 +55,16 @@ These runs predate the fixes below, so a single stall in a row may be finding 2.
 6. **Seed 194,155:** two of four voters had empty disks and abstained, so nobody could win. They now vote, for an up-to-date candidate, when no quorum exists without them.
 7. **Seed 164,555, and three more after the first fix:** going from three voters to two, the removal committed on the leader and the leaving voter. Committed entries were then on one voter,
    and one lost disk stopped the group. Requiring the remaining voters to be up to date beforehand was not enough. The leaving voter's acknowledgements now stop short of its own removal.
+8. **Seed 1,831, in CI:** a voter that had not applied a removal still needed the old quorum, and the one node that could complete it was abstaining. An empty disk now also votes in that case.
+   Finding 7 had already moved that seed to a passing run, so I fixed and checked this on the commit where it failed.
 
 | Code | Seeds | Wrong answers | Groups that did not recover |
 |---|---|---|---|
 | After finding 4 | 50,000 | 0 | 4 (I examined one) |
-| After finding 5 | 95,000 | 0 | 5 (I examined four) |
+| After finding 5 | 100,000 | 0 | 5 (I examined four) |
 | After 6, and the first fix of 7 | 60,000 | 0 | 3 |
-| Final | the same 60,000, with 427,000 data losses | 0 | 0 |
+| After 7 | the same 60,000, with 427,000 data losses | 0 | 0 |
 
-Finding 5 remains possible: two of the 95,000 were of that kind.
+Finding 5 remains: seeds 128,811 and 177,383 still end in that refusal.
 
 Seeds are numbered for the code of their time; any change of timing gives them other runs.

@@ -129,7 +129,10 @@ func (r *replica) isRoundComplete() bool {
 		isConfirmed = isConfirmed || answer != nil && !answer.IsIncomplete && id != r.node.config.ID
 	}
 	quorumSize := Membership{Voters: c.voters}.getQuorumSize()
-	c.isNeededForQuorum = len(c.voters)-incompleteCount < quorumSize
+	c.isNeededForQuorum = len(c.voters)-incompleteCount < quorumSize || slices.ContainsFunc(c.voters, func(id NodeID) bool {
+		answer := c.answers[id] // A voter that has not applied a removal still needs the larger quorum.
+		return answer != nil && answer.IsRecovered && answer.ChangeIndex != 0
+	})
 	switch {
 	case len(c.voters) == 0:
 		return false
