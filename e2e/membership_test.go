@@ -72,6 +72,13 @@ func (c *changingCluster) killNodes(names ...config.Name) {
 		}
 	}
 	for _, name := range names {
+		// The main thread becomes a zombie first. The last one releases the sockets and the directory's lock.
+		simtest.WaitUntil(c.t, func(context.Context) error {
+			if threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", c.nodes[name].PID)); len(threads) > 1 {
+				return fmt.Errorf("%s still has %d threads", name, len(threads))
+			}
+			return nil
+		})
 		waitForExit(c.t, c.nodes[name])
 	}
 }
@@ -164,6 +171,12 @@ func TestEveryServerIsReplacedDuringAShow(t *testing.T) {
 		t.Errorf("membership is %+v, expected the voters %v, 3 aggregators and 6 removed nodes", final, expected)
 	}
 	c.killNodes("hub/2", "aggregator/2")
+	if holders := slices.DeleteFunc(slices.Clone(final.Voters), func(name string) bool {
+		blobs, _ := os.ReadDir(filepath.Join(c.nodes[config.Name(name)].DataDirectory, "blobs-v1"))
+		return len(blobs) < 2
+	}); len(holders) < 2 {
+		t.Errorf("only %v store the venue and the plan, expected a majority of the new voters", holders)
+	}
 	recorded.waitForProgress()
 
 	// No node's configuration lists all its peers now, and those of the gateways list none.

@@ -18,6 +18,8 @@ A dead voter is removed before its replacement is promoted, and a live one after
 
 The end-to-end test replaces all six servers under load and then restarts everything. It failed the first time: an aggregator with an empty disk knew only the three original hubs.
 It recovered its shards, because peers exchange addresses, but never got a view again. The leader now announces the membership to silent nodes.
+A later run failed with dark bands, and the logs of another showed a new hub that could fetch the venue from nobody. Hubs copy the venue and media in the background every two seconds,
+and the test replaced all three in less. A change of voters now ends only when a majority of the new ones stores every blob.
 The membership cache that this work added also crashed `bench ingest`, whose in-process gateways had no data directory.
 
 ## A lost majority

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/serinth-live/serinth/internal/config"
+	"github.com/serinth-live/serinth/internal/transport"
 )
 
 const (
@@ -48,6 +49,7 @@ func newBlobs(m *Machine) *Blobs {
 		}
 		return err
 	}))
+	transport.HandleCall(m.endpoint, copyBlobsMethod, hubRoles, b.handleCopyRequest)
 	return b
 }
 

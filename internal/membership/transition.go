@@ -42,7 +42,8 @@ func FinishTransitions(ctx context.Context, machine *control.Machine, endpoint *
 		membership, changed := machine.Membership.Watch()
 		var retry <-chan time.Time
 		if membership.Transition != nil {
-			if hasReached(group.GetStatus().Membership, GetControlReplicas(membership)) && haveShardsMoved(ctx, endpoint, membership) {
+			if hasReached(group.GetStatus().Membership, GetControlReplicas(membership)) && haveShardsMoved(ctx, endpoint, membership) &&
+				haveBlobsMoved(ctx, machine, membership) {
 				_ = machine.FinishTransition(ctx, membership.Index) // It fails if the membership or the leader has changed, which is seen below.
 			}
 			retry = time.After(transitionPollInterval)
@@ -64,4 +65,9 @@ func haveShardsMoved(ctx context.Context, endpoint *transport.Endpoint, membersh
 		}
 	}
 	return true
+}
+
+func haveBlobsMoved(ctx context.Context, machine *control.Machine, membership control.Membership) bool {
+	target := membership.GetTarget()
+	return hasSameNames(target.Voters, membership.Voters) || machine.Blobs.CopyToMajority(ctx, target.GetVoters()) == nil
 }
