@@ -12,11 +12,11 @@ import (
 // Loopback is the host of a run on one machine.
 const Loopback = "127.0.0.1"
 
-// Reserved ports lie below the kernel's default ephemeral range, which starts at 32768,
+// Reserved ports lie below the ephemeral range, which starts at 32768 by default and at 16384 on some hosts,
 // so that no outgoing socket takes the UDP port of a node while the node is down.
 const (
-	firstReservablePort = 17_000
-	reservablePortCount = 15_000
+	firstReservablePort = 10_100
+	reservablePortCount = 6_000
 	maxReserveAttempts  = 1000
 )
 
