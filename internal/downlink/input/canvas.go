@@ -6,6 +6,10 @@ import (
 	"github.com/serinth-live/serinth/radio"
 )
 
+// firstSyncTimeout is how long a new source's pixels wait for its first synchronisation mark.
+// Until that mark, nothing shows whether the source sends any.
+const firstSyncTimeout = 50 * time.Millisecond
+
 // canvas is the pixels of one input.
 type canvas struct {
 	pixels []byte
@@ -13,6 +17,8 @@ type canvas struct {
 	isChanged bool
 	// receivedAt is when pixels last arrived, or 0. Without more, the source is lost at lostAt.
 	receivedAt, lostAt radio.VenueTime
+	// startedAt is when the present source's first pixels arrived.
+	startedAt radio.VenueTime
 	// Until completeAt some pixels may be missing, because an idle source repeats them only rarely.
 	completeAt radio.VenueTime
 	// isSynchronized says that the source marks its frames. Datagrams were lost before gapEnd, so such a
@@ -25,7 +31,7 @@ type canvas struct {
 // recordArrival notes pixels from a source that repeats all of them within timeout.
 func (c *canvas) recordArrival(now radio.VenueTime, timeout time.Duration) {
 	if now > c.lostAt {
-		c.completeAt, c.isSynchronized = now.Add(timeout), false
+		c.startedAt, c.completeAt, c.isSynchronized = now, now.Add(timeout), false
 	}
 	c.receivedAt, c.lostAt = now, now.Add(timeout)
 }
@@ -47,6 +53,11 @@ func (c *canvas) recordGap(now radio.VenueTime, timeout time.Duration) {
 	if c.gapEnd, c.completeAt = now, now.Add(timeout); c.isSynchronized {
 		c.missingSyncCount = 2
 	}
+}
+
+// isStarting reports whether a new source's first frame may still be arriving.
+func (c *canvas) isStarting(now radio.VenueTime) bool {
+	return !c.isSynchronized && now.Sub(c.startedAt) < firstSyncTimeout
 }
 
 // isTorn reports whether the pixels may mix frames of a synchronised source.

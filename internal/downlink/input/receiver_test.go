@@ -279,3 +279,23 @@ func FuzzReceiver(f *testing.F) {
 		}
 	})
 }
+
+func TestFirstFrameOfASourceWaitsForItsFirstMark(t *testing.T) {
+	for _, isPushed := range []bool{true, false} {
+		h, s := newHarness(t, client.Input{Protocol: protocolDDP}), sampler{}
+		sample := func() *picture {
+			return s.samplePicture(getSampleFrame(h.now), []*canvas{&h.canvas}, []seatMap{nil}, admitAll)
+		}
+		h.send(mainDesk, protocoltest.EncodeDDP(protocol.DDP{Data: []byte{7}}))
+		if h.wait(radio.FrameInterval); sample() != nil {
+			t.Error("half of the first frame was sampled")
+		}
+		h.send(mainDesk, protocoltest.EncodeDDP(protocol.DDP{Offset: 510, Data: []byte{7}, IsPush: isPushed}))
+		if !isPushed {
+			h.wait(firstSyncTimeout)
+		}
+		if p := sample(); p == nil || p.pixels[0] != 7 || p.pixels[510] != 7 {
+			t.Errorf("with push %v, the whole first frame was not sampled", isPushed)
+		}
+	}
+}

@@ -25,7 +25,7 @@ type sampler struct {
 func (s *sampler) samplePicture(frame uint32, canvases []*canvas, seatMaps []seatMap, admit flashLimiter) *picture {
 	now, chosen := getSampleTime(frame), -1
 	for index, c := range canvases {
-		if len(c.pixels) > 0 && c.receivedAt != 0 && (chosen < 0 || canvases[chosen].lostAt <= now && c.lostAt > canvases[chosen].lostAt) {
+		if len(c.pixels) > 0 && c.receivedAt != 0 && !c.isStarting(now) && (chosen < 0 || canvases[chosen].lostAt <= now && c.lostAt > canvases[chosen].lostAt) {
 			chosen = index
 		}
 	}
