@@ -34,3 +34,11 @@ No run violated a promise.
 The first attempt ran four scenarios at once beside compilers, at a load average of 170 on 32 cores. Three of four showed a
 section-second near 96.6%, which is one frame in thirty, in seconds without any fault. That was the simulator and the gateways
 being descheduled, and it is why every figure here comes from a machine that ran nothing else.
+
+## Later comparison
+
+docs/performance.md has the current version against this one. In that comparison the saturated ingest rate did not rise (7.9 million copies a second, against 6.6 to 9.6) and the
+acknowledgement's p99 got worse (49 to 52 ms, against 60 to 87): the single aggregator thread bought CPU with both.
+
+Pinned to four cores, the first three runs all lost frames in their first two seconds (lowest section-second 91.4, 93.7 and 97.2%). They were the first work on new virtual machines, and I blamed
+cold memory. Six more on the same kind of machine, warm, gave 99.50, 100, 99.99, 99.99, 96.67 and 99.52%, so that was at most part of it.

@@ -1,0 +1,81 @@
+# The climb to a million bands on 1,000 machines
+
+All machines were AMD EPYC virtual machines on shared hosts, about 3 ms apart, whose traffic passes through a tunnel that runs on
+their own cores. "Steal" is the share of time for which the host withheld a core. The MTU was 60,000 unless stated. Every row is one run.
+
+| Step | Machines | Bands | Valid | Violations | On time, % | Worst section-second, % | Worst lag, ms |
+|---|---|---|---|---|---|---|---|
+| 1. One machine (baseline.md) | 1 of 8 cores | 62,000 | yes | 0 | 99.995 | 99.95 | 120 |
+| 2. Four times the rate, real faults, MTU 1,500 | 15 of 8 cores | 62,000 | yes | 0 | 100.0000 | 99.77 | 300 |
+| 3. Quarter festival, MTU 1,500 | 14 of 8 cores | 250,000 | yes | 0 | 99.993 | **89.5** | 811 |
+| 4. Festival for 90 s | 12 of 4 cores, 88 of 2 | 1,000,000 | **no** | **25** | **98.7** | **0** | **40,042** |
+| 5. Quarter festival | 70 of the same | 250,000 | yes | 0 | 100.0000 | 99.98 | 469 |
+| 6. Four times the rate, one hub machine dead | 30 of 2 cores | 62,000 | yes | 0 | 100.0000 | 99.99 | 135 |
+| 7. Festival for 90 s | 13 of 4 cores, 87 of 3 | 1,000,000 | yes | 0 | 99.998 | **91.3** | 540 |
+| 8. The same, with a longer onset | the same | 1,000,000 | yes | 0 | 99.9994 | **96.6** | 647 |
+| 9. The same, one machine replaced | the same | 1,000,000 | yes | 0 | 100.0000 | 99.98 | 512 |
+| 10. `festival.yaml`, 5 minutes | 13 of 4 cores, 987 of 1 | 1,000,000 | **no** | see below | **97.5** | **0** | **1,110** |
+| 11. The same, with the reference clock fixed | the same | 1,000,000 | yes | 0 | 99.9998 | **96.7** | 923 |
+| 12. One machine, 15 s of `noise`, no fault | 1 of 32 cores | 250,000 | yes | 0 | 100.0000 | 99.99 | 112 |
+| 13. The same | 1 of 32 cores | 500,000 | yes | 0 | 100.0000 | 99.99 | 256 |
+
+Steps 12 and 13 belonged first, but that machine was fully occupied until the end. Step 13 used 20 of its 32 cores, so a million bands would not fit.
+
+| Step | Copies/s | Hubs, cores | Aggregators, cores | Gateways, cores | Crowds, cores | Largest RSS of hub, aggregator, gateway, crowd, MiB | Sent by a hub machine, Mbit/s |
+|---|---|---|---|---|---|---|---|
+| 2 | 0.79 M | 0.58 | 0.75 | 2.6 | 1.7 | 73, 145, 33, 76 | not recorded |
+| 3 | 1.10 M | 2.1 | 1.9 | 7.8 | 4.7 | 155, 223, 40, 123 | not recorded |
+| 4 | 4.26 M | 7.8 | 5.8 | 25.4 | 20.2 | 478, 389, 39, 1,544 | 319 |
+| 5 | 1.10 M | 2.0 | 0.82 | 8.0 | 6.2 | 173, 154, 35, 80 | 252 at most |
+| 6 | 0.79 M | 0.47 | 0.28 | 2.5 | 1.9 | 70, 91, 30, 46 | 114 at most |
+| 7 | 4.49 M | 8.9 | 4.0 | 19.1 | 18.5 | 496, 264, 38, 228 | 332 |
+| 9 | 4.50 M | 6.1 | 3.5 | 19.4 | 18.5 | 459, 255, 37, 211 | 327 |
+| 10 | 4.05 M | 6.7 | 3.7 | 27.9 | 28.9 | 528, 294, 35, 217 | 307 |
+| 11 | 4.05 M | 6.5 | 3.6 | 27.6 | 28.5 | 466, 290, 36, 218 | 322 |
+| 12 | 0.85 M | 1.2 | 0.61 | 4.1 | 3.8 | 144, 125, 28, 100 | |
+| 13 | 1.70 M | 2.2 | 1.4 | 8.0 | 8.2 | 240, 177, 29, 125 | |
+
+Bandwidth is a mean over the whole run, setup and drain included, so the show's is higher.
+
+## What each failure was
+
+**Step 3.** The four bad seconds followed the kill and the return of one of four hub machines at twice the report rate. At an MTU of 1,500 the
+tunnel carries a few hundred Mbit/s, which a surviving hub then needs. I did not prove that; step 5 ran the same scenario cleanly at the larger MTU.
+
+**Step 4: packets, not bytes.** I expected bandwidth at the hubs to be the limit. The hubs were at half their cores, and the gateways' machines were
+saturated, with about 60% of their time in the tunnel: roughly 100 µs for each packet. 640 gateways each flushed to 12 aggregators 20 times a second, the one
+cost that grew with the product of two counts. The flush interval now grows with the number of aggregators (200 ms at twelve), and the simulated radio
+link sends a ninth of the segments. Three more faults came out of this run:
+
+- One hub machine had broken links to half the gateways, and a report heard only by those waited 40 s. A gateway now relays through another aggregator.
+  No scenario had this kind of partition; the infrastructure supplied it.
+- 21 gateways still held copies when the drain ended, which read as `drop_accounting` violations. The drain now waits for empty queues.
+- The reference clock's bound was 5.7 ms because the crowd's and the hubs' bounds were added. Validity now takes the larger, as the figure is defined for one
+  clock, and every play error still gets the sum. That loosened a limit after a failure, so the independent check reviewed it (promise-check.md).
+
+**Step 7: a cue tore.** 4,857 plays were stale. The onset allowed 20 ms for delivery, which suits 27 subscribers; a festival hub has 107. Adding 0.5 ms
+for each beyond 40, and pacing the refill likewise, gave no stale play in any later step. It raised the median go-to-light from 165 to 204 ms.
+
+**Step 8.** Both bad seconds were in the one region whose machine had 30% steal, against a median of 2%. That machine held the region's bands and
+seven neighbouring gateways, so each stall took out all their redundancy at once. Step 9 replaced it. It also had a faster frame encoder, which accounts for the hubs' CPU.
+
+**Step 10: the judge was wrong.** A thousand machines that started together probed the coordinator so hard that replies queued for about 40 ms. Each accepted its estimate after 100
+samples, up to 22 ms off, and could then slew only 0.15 ms a second. The error is added to every play, so the checker reported 236 million `play_window` violations in a run that it
+also declared invalid. Probes now back off with the error and wait for a good estimate.
+
+**Step 11: the remaining miss.** 340 of 347 regions missed under 100 seat-frames in five minutes. Six regions had nine events between them, each of 324 to 2,975 seat-frames, where one
+frame of a region is 2,886. No gateway lacked a packet and no play was stale, so the frames reached the gateways and were lost between them and one crowd machine. Four of those six machines had 10 to 17% steal,
+against a median of 1%; the other two had 2%. A crowd machine is the radio medium for its bands, with no redundancy, and a packet leaves its gateway 25 to 60 ms before it is due on the air,
+so a pause of that machine for longer loses the frame. I did not observe the pauses directly. One lost frame is 96.7% of a section-second, so the 99% goal
+allows none in 104,000 machine-seconds. Sending frames to the crowds earlier would cure it, but only by hiding lateness that the checker exists to find.
+
+## CPU for each band
+
+Step 11 used 10.1 cores for hubs and aggregators, with its peak and its faults: 0.63 for each 62,000 bands. `arena.yaml` used 0.76 / 0.74 / 0.84 on one machine, and 40 s of `noise` alone 0.64 / 0.57 / 0.88.
+The worst ratio is 1.1, against a limit of 1.5. The machines differ, and the tunnel's cost is outside both figures.
+
+## The soak
+
+One hour at the arena, at an earlier commit than step 11, beside other work: no violation through 35 faults. Disk use was flat. The hubs' memory was flat apart from peaks in faults. The largest aggregator's
+median rose from 102 to 123 MiB, two thirds of that in the first 20 minutes, and reached 144 at the end. I cannot call that flat, and did not find the cause: 40,000 band reboots add only a few MiB of state.
+Each aggregator was also restarted about every 12 minutes, so the run says little about one process over an hour.
