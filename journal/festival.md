@@ -76,6 +76,6 @@ The worst ratio is 1.1, against a limit of 1.5. The machines differ, and the tun
 
 ## The soak
 
-One hour at the arena, at an earlier commit than step 11, beside other work: no violation through 35 faults. Disk use was flat. The hubs' memory was flat apart from peaks in faults. The largest aggregator's
+One hour at the arena, at an earlier commit than step 11, beside other work: no violation through 39 faults. Disk use was flat. The hubs' memory was flat apart from peaks in faults. The largest aggregator's
 median rose from 102 to 123 MiB, two thirds of that in the first 20 minutes, and reached 144 at the end. I cannot call that flat, and did not find the cause: 40,000 band reboots add only a few MiB of state.
-Each aggregator was also restarted about every 12 minutes, so the run says little about one process over an hour.
+Aggregators were also restarted ten times, so the run says little about one process over an hour.
