@@ -18,7 +18,7 @@ from the brief, the documents and the OpenAPI description. [docs/promises.md](..
 
 Faults came from the tool itself (pause; kill with a kept, empty, old, bit-flipped, truncated or partly deleted disk), and from `sim chaos --print`
 played by `demo` (partitions, power loss, slow and full disks, clock steps, reboots of bands). The venue had 4,000 bands reporting twice a second, with labels such as `=1+1`,
-unless a run says otherwise. All runs were on one machine that other work loaded to about twice its 32 cores.
+unless a run says otherwise. All runs but one were on one machine, which other work at times loaded to twice its 32 cores.
 
 The audit cannot see gateways or bands. It bounds counts from above, but cannot tell that an acknowledged report is missing unless a read had shown it, and it does not see play times.
 
@@ -35,10 +35,11 @@ The audit cannot see gateways or bands. It bounds counts from above, but cannot 
 | 7 | A hub with a full disk served the ended event's frozen totals as current for 9 s | One fault | Shortened to a round trip in 2c04ca4, then fixed: see [current-event.md](current-event.md) |
 | 8 | A `final` contest changed: from 0 shakes to 77 after an outage of the shards, and from 10,638 to 10,952 just after a new event | No fault | Fixed in 32d419b: the shards seal it first |
 | 9 | An input hub mixed two synchronised DDP frames just after a pause | One fault | Fixed in 338c9b5. A packet lost on the network still leaves its pixels one frame old |
-| 10 | After `bands wake`, bands kept the report timer that they had set asleep: 414 of 4,000 had reported after 2 s, and all only after 32 s | No fault | Open |
+| 10 | After `bands wake`, bands kept the report timer that they had set asleep: 414 of 4,000 had reported after 2 s, and all only after 32 s | No fault | Fixed in 8b8f911: all 4,000 report within 1 s |
+| 11 | On 12 separate machines, the first frame of a new live source was sampled before its first push, and was incomplete | No fault | Fixed in 6da561e. No run on one machine had shown it |
 
 No run lost or reordered an acknowledged cue, lowered a count within an event, counted a report twice, lost media, or failed to recover.
-Only finding 7 touches one of the four main promises, the lag. Eight of the ten needed no fault at all.
+Only finding 7 touches one of the four main promises, the lag. Nine of the eleven needed no fault at all.
 
 By hand: about 80 wrong commands and requests each got a clear error, apart from 5 and 6. The evacuation lit all 4,000 simulated bands with two hubs dead, also after the venue clock had run out.
 A hub restored from its never-started directory, beside a hub that lacked two cues, answered nothing until the third returned, and both cues survived.
@@ -55,7 +56,7 @@ A hub restored from its never-started directory, beside a hub that lacked two cu
 
 ## Were checks or fault tests loosened?
 
-Every change since the tag `baseline` to `internal/sim/check`, `scenarios/` and the fault tests in `e2e/`:
+Every change from the tag `baseline` to 6da561e in `internal/sim/check`, `scenarios/` and the fault tests in `e2e/`:
 
 | Change | Verdict |
 |---|---|
@@ -66,10 +67,11 @@ Every change since the tag `baseline` to `internal/sim/check`, `scenarios/` and 
 | 65ed22e counts a cue as lit only in the right colour and when not held | Stricter |
 | `scenarios/faults/` gave way to `sim matrix` | As strict overall: every action and target remains, for 6 s instead of 4, on two venues. The lossy link has 40 ms of delay instead of 20. Replays go back 10 s instead of 20, and faults no longer follow each other in one run |
 | Mutations follow moved code | As strict |
+| The contest, bindings and membership tests now require exact scores, an immediate effect, and blobs on the new voters | Stricter |
 
 ## Runs
 
-A run lasts 30 to 180 s and makes 10,000 to 50,000 requests. "Chaos" is the simulator's random faults. "Arena" is 62,000 bands at four times their report rate, on seven cores.
+A run lasts 30 to 180 s and records about 200 requests and stream events a second. "Chaos" is the simulator's random faults. "Arena" is 62,000 bands at four times their report rate, on seven cores.
 
 | State of main | Runs, by seed | Result |
 |---|---|---|
@@ -80,3 +82,10 @@ A run lasts 30 to 180 s and makes 10,000 to 50,000 requests. "Chaos" is the simu
 | 87cb359 | 16, 17 and 24 again; hubs 25 | No violation |
 | bd7dd85 | Five voters, overlap 26; chaos 27, 28; hubs 29; arena overlap 30 | No violation |
 
+| 6524eaa | single 31; chaos 32; four hubs and aggregators, aggregators 33 | No violation |
+| cb15d00 | overlap 41; hubs 42; aggregators 43; five voters, overlap 44; chaos 45, 46; arena single 47 | No violation |
+| cb15d00, on 12 machines with real power loss | One run | Finding 11 |
+| **6da561e, after the last fix** | 41 to 47 again: 137,758 operations, and 249 faults besides those of chaos | Six runs had no violation. Seed 42 failed `recovery`, as explained below |
+
+In that run of seed 42, a restarted hub could not bind its input port, said so, and never became ready. I had chosen port 42421, inside the kernel's ephemeral range,
+on a machine that ran six other clusters. Another socket had presumably taken it while the hub was down; I did not identify which. With port 4421, and nothing else changed, the seed had no violation.
