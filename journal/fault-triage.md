@@ -39,3 +39,12 @@ designed, and then started a new epoch, which cost every band 8 frames in second
 For fear of failures on a loaded machine, the end-to-end fault tests were changed to require only the promises that hold at any speed. The independent
 promise check objected that no end-to-end test could then fail on lag or on an unacknowledged cue, and it was right: the failures under load had been
 the bugs above, not noise. The tests again require a valid run with all seven promises.
+
+## The last two rounds of the matrix
+
+At 4c3451f, 127 of 128 scenarios ran within the limits; one did not start, because a gateway's ephemeral UDP socket had taken a hub's port. Ports now come from below 16384, and that
+scenario then passed three times. At 6da561e all 128 ran within the limits, and so did chaos seeds 1 to 50 at both commits.
+
+Killing a hub should leave no packet missing at a healthy gateway. Two of the 48 runs that killed a hub or a machine had some: 4 packets (`bowl_machine_kill-empty`, then 0 in seven more runs) and 12
+(`irregular_leader_kill-empty`, on a machine from which the host withheld 1.65 cores). A frame has about 50, so each was one frame that arrived a few milliseconds late at some gateway. Three runs without
+any kill show the same, which points at stalls of the machine and not at the failover. I did not trace them.

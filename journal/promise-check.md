@@ -89,3 +89,10 @@ A run lasts 30 to 180 s and records about 200 requests and stream events a secon
 
 In that run of seed 42, a restarted hub could not bind its input port, said so, and never became ready. I had chosen port 42421, inside the kernel's ephemeral range,
 on a machine that ran six other clusters. Another socket had presumably taken it while the hub was down; I did not identify which. With port 4421, and nothing else changed, the seed had no violation.
+
+
+## On separate machines
+
+The audit ran for 130 s against twelve machines with an MTU of 1,500, at four times the arena's report rate, with contests, media, rebinding and live input. One hub machine at a time lost power,
+was partitioned both ways and one way, was delayed by 200 ms, had its disk slowed, or was paused. At cb15d00 it found the incomplete first live frame. At 6da561e, the last change to the
+product's code, all 19 checks passed. The simulator's checker judged a second cluster under the same faults both times, and found no violation.
