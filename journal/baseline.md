@@ -42,3 +42,6 @@ acknowledgement's p99 got worse (49 to 52 ms, against 60 to 87): the single aggr
 
 Pinned to four cores, the first three runs all lost frames in their first two seconds (lowest section-second 91.4, 93.7 and 97.2%). They were the first work on new virtual machines, and I blamed
 cold memory. Six more on the same kind of machine, warm, gave 99.50, 100, 99.99, 99.99, 96.67 and 99.52%, so that was at most part of it.
+
+What bounds it is the peak, not the mean. The 50 processes use 2.7 to 3.3 cores, and a cue made the hubs alone use 290 ms of CPU within 100 ms as they re-rendered half a second of frames (measured before the
+faster encoder). A gateway may be only 25 ms late. Cutting the mean from 5.2 cores at the baseline made four cores enough for a valid run, but not for every frame.

@@ -79,3 +79,6 @@ The worst ratio is 1.1, against a limit of 1.5. The machines differ, and the tun
 One hour at the arena, at an earlier commit than step 11, beside other work: no violation through 39 faults. Disk use was flat. The hubs' memory was flat apart from peaks in faults. The largest aggregator's
 median rose from 102 to 123 MiB, two thirds of that in the first 20 minutes, and reached 144 at the end. I cannot call that flat, and did not find the cause: 40,000 band reboots add only a few MiB of state.
 Aggregators were also restarted ten times, so the run says little about one process over an hour.
+
+To separate load from faults, the final code took an hour's reports in twelve minutes with no fault. After the first minute every role was flat: hub 65 MiB, aggregator 68 to 89, gateway 27.
+So the growth does not come from reports. It comes from faults, or from code that has since changed, and the soak must be run again to tell which.

@@ -81,7 +81,6 @@ A run lasts 30 to 180 s and records about 200 requests and stream events a secon
 | 7 and 9 fixed | 11, 16, 17 and 19 again; hubs 22; chaos 23, 24 | Finding 8 only |
 | 87cb359 | 16, 17 and 24 again; hubs 25 | No violation |
 | bd7dd85 | Five voters, overlap 26; chaos 27, 28; hubs 29; arena overlap 30 | No violation |
-
 | 6524eaa | single 31; chaos 32; four hubs and aggregators, aggregators 33 | No violation |
 | cb15d00 | overlap 41; hubs 42; aggregators 43; five voters, overlap 44; chaos 45, 46; arena single 47 | No violation |
 | cb15d00, on 12 machines with real power loss | One run | Finding 11 |
@@ -89,7 +88,6 @@ A run lasts 30 to 180 s and records about 200 requests and stream events a secon
 
 In that run of seed 42, a restarted hub could not bind its input port, said so, and never became ready. I had chosen port 42421, inside the kernel's ephemeral range,
 on a machine that ran six other clusters. Another socket had presumably taken it while the hub was down; I did not identify which. With port 4421, and nothing else changed, the seed had no violation.
-
 
 ## On separate machines
 
