@@ -29,3 +29,19 @@ func TestBenchIngestIsExactAndCleansUp(t *testing.T) {
 		t.Errorf("directory still has %v, %v", entries, err)
 	}
 }
+
+func TestBenchFailoverIsExactThroughKills(t *testing.T) {
+	runBench := func(arguments string) simtest.Result {
+		return simtest.RunCommand(t, simtest.GetBinary(t), append([]string{"bench", "failover", "--json", "--dir", t.TempDir()}, strings.Fields(arguments)...)...)
+	}
+	var result bench.FailoverResult
+	run := runBench("--aggregators 4 --gateways 12 --bands 5000 --rate 20000 --duration 4s --kills 2")
+	if err := json.Unmarshal([]byte(run.Stdout), &result); err != nil || run.ExitCode != 0 || !result.Exact || result.Terms < 2 || result.LagMaxMs <= 0 {
+		t.Errorf("two kills gave %+v", run)
+	}
+	for arguments, message := range map[string]string{"--kills 31": "--kills is 31", "--rate 0": "--rate is 0", "--aggregators 2": "aggregator count is 2", "--gateways 9": "gateway count is 9"} {
+		if run := runBench(arguments); run.ExitCode != 2 || !strings.Contains(run.Stderr, message) {
+			t.Errorf("%s gave %+v", arguments, run)
+		}
+	}
+}

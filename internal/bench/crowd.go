@@ -11,7 +11,6 @@ import (
 )
 
 const (
-	gatewayCount    = 40
 	copiesPerReport = 10
 	// One band in busyBandRatio reports busyWeight times as often as the others.
 	busyBandRatio = 100
@@ -38,6 +37,8 @@ type crowd struct {
 	random  *rand.Rand
 	reports uint64
 	shakes  uint64
+	// observeReport, if not nil, is called with the band of each new report.
+	observeReport func(*ledgerBand)
 }
 
 func newCrowd(bandCount int, bandMasterKey radio.Key) *crowd {
@@ -67,7 +68,7 @@ func (c *crowd) getBindings() totals.Bindings {
 
 // generateReports appends each of reportCount new reports to the copies of copiesPerReport adjacent gateways.
 // The reports carry timestamp in their frame field, from which their acknowledgements are timed.
-func (c *crowd) generateReports(reportCount int, timestamp uint32, copies *[gatewayCount][]byte) {
+func (c *crowd) generateReports(reportCount int, timestamp uint32, copies [][]byte) {
 	busyCount := len(c.bands) / busyBandRatio
 	var buffer radio.RawReport
 	for range reportCount {
@@ -88,8 +89,11 @@ func (c *crowd) generateReports(reportCount int, timestamp uint32, copies *[gate
 			BandID: band.id, Event: dedup.FirstEvent, BootCount: uint16(boot), Sequence: sequence, Shakes: band.bootShakes,
 			Frame: timestamp, IsWorn: true, BatteryPercent: 100,
 		})
+		if c.observeReport != nil {
+			c.observeReport(band)
+		}
 		for offset := range copiesPerReport {
-			gateway := (index + offset) % gatewayCount
+			gateway := (index + offset) % len(copies)
 			copies[gateway] = append(copies[gateway], packet...)
 		}
 	}

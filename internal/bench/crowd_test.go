@@ -11,9 +11,9 @@ import (
 
 func TestVerificationNoticesEveryKindOfDifference(t *testing.T) {
 	crowd := newCrowd(10, radio.Key{1})
-	var copies [gatewayCount][]byte
-	crowd.generateReports(100, 0, &copies)
-	if size := len(slices.Concat(copies[:]...)); size != 100*copiesPerReport*radio.ReportSize {
+	copies := make([][]byte, 40)
+	crowd.generateReports(100, 0, copies)
+	if size := len(slices.Concat(copies...)); size != 100*copiesPerReport*radio.ReportSize {
 		t.Fatalf("gateways heard %d bytes", size)
 	}
 	for name, corrupt := range map[string]func(*totals.Totals, *[]totals.Band){

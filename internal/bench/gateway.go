@@ -19,17 +19,17 @@ const (
 // latencyHistogram counts copies by latency. Its last bucket also holds all longer ones.
 type latencyHistogram [maxLatency / latencyUnit]uint64
 
-func (h *latencyHistogram) getQuantile(quantile float64) time.Duration {
+func (h *latencyHistogram) getQuantileMs(quantile float64) float64 {
 	var total, seen uint64
 	for _, count := range h {
 		total += count
 	}
 	for bucket, count := range h {
 		if seen += count; float64(seen) >= quantile*float64(total) {
-			return time.Duration(bucket) * latencyUnit
+			return float64(time.Duration(bucket)*latencyUnit) / float64(time.Millisecond)
 		}
 	}
-	return maxLatency
+	return float64(maxLatency.Milliseconds())
 }
 
 // gateway is one source of load.

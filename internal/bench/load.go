@@ -2,6 +2,8 @@ package bench
 
 import (
 	"context"
+	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,6 +18,8 @@ const (
 	maxReportsPerBand = 2
 	// arrivalInterval is how often copies arrive at the gateways at a fixed rate.
 	arrivalInterval = 5 * time.Millisecond
+	// gatewaysPerAdder is the number of gateways whose arrivals one goroutine queues.
+	gatewaysPerAdder = 128
 )
 
 // sendAtFullRate offers as much as the aggregators acknowledge, for duration.
@@ -26,11 +30,11 @@ func sendAtFullRate(ctx context.Context, crowd *crowd, gateways []*gateway, dura
 		queues[index] = make(chan []byte, queuedBatchCount)
 		group.Go(func() error { return gateway.sendBatches(ctx, queues[index]) })
 	}
-	reportCount := min(batchSize*gatewayCount/copiesPerReport, maxReportsPerBand*len(crowd.bands))
+	reportCount := min(batchSize*len(gateways)/copiesPerReport, maxReportsPerBand*len(crowd.bands))
 	// A round's buffers are free again once the queued rounds, the one in flight and the one being generated have passed.
-	var rounds [queuedBatchCount + 2][gatewayCount][]byte
+	rounds := slices.Collect(slices.Chunk(make([][]byte, (queuedBatchCount+2)*len(gateways)), len(gateways)))
 	for round, start := 0, time.Now(); time.Since(start) < duration && ctx.Err() == nil; round++ {
-		copies := &rounds[round%len(rounds)]
+		copies := rounds[round%len(rounds)]
 		for index := range copies {
 			copies[index] = copies[index][:0]
 		}
@@ -52,7 +56,7 @@ func sendAtFullRate(ctx context.Context, crowd *crowd, gateways []*gateway, dura
 func offerRate(ctx context.Context, crowd *crowd, gateways []*gateway, duration time.Duration, copiesPerSecond int) error {
 	ticker := time.NewTicker(arrivalInterval)
 	defer ticker.Stop()
-	var copies [gatewayCount][]byte
+	copies := make([][]byte, len(gateways))
 	for start := time.Now(); time.Since(start) < duration; {
 		select {
 		case <-ticker.C:
@@ -60,11 +64,17 @@ func offerRate(ctx context.Context, crowd *crowd, gateways []*gateway, duration 
 			return context.Cause(ctx)
 		}
 		dueCount := uint64(time.Since(start).Seconds() * float64(copiesPerSecond) / copiesPerReport)
-		crowd.generateReports(int(dueCount-crowd.reports), getTimestamp(gateways[0].origin), &copies)
-		for index, gateway := range gateways {
-			gateway.addCopies(copies[index])
-			copies[index] = copies[index][:0]
+		crowd.generateReports(int(dueCount-crowd.reports), getTimestamp(gateways[0].origin), copies)
+		var adders sync.WaitGroup
+		for first := 0; first < len(gateways); first += gatewaysPerAdder {
+			adders.Go(func() {
+				for index := first; index < min(first+gatewaysPerAdder, len(gateways)); index++ {
+					gateways[index].addCopies(copies[index])
+					copies[index] = copies[index][:0]
+				}
+			})
 		}
+		adders.Wait()
 	}
 	for _, gateway := range gateways {
 		gateway.forwarder.Flush()

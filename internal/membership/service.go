@@ -16,8 +16,10 @@ import (
 	"github.com/serinth-live/serinth/internal/transport"
 )
 
+// DescribeMethod is the call that returns a [consensus.Description] of each replica of a node.
+const DescribeMethod = "membership.describe"
+
 const (
-	describeMethod = "membership.describe"
 	overrideMethod = "membership.override"
 	backupPath     = "/membership/backup/"
 	termHeader     = "Raft-Term"
@@ -45,7 +47,7 @@ func Serve(endpoint *transport.Endpoint, getGroups func() []*consensus.Group, re
 		}
 		return nil, fmt.Errorf("group %d: %w", id, consensus.ErrUnknownGroup)
 	}
-	transport.HandleCall(endpoint, describeMethod, roles, func(context.Context, config.Name, struct{}) (descriptions []consensus.Description, _ error) {
+	transport.HandleCall(endpoint, DescribeMethod, roles, func(context.Context, config.Name, struct{}) (descriptions []consensus.Description, _ error) {
 		for _, group := range getGroups() {
 			descriptions = append(descriptions, group.Describe())
 		}
@@ -112,7 +114,7 @@ func surveyNodes(ctx context.Context, endpoint *transport.Endpoint, nodes []conf
 	var calls sync.WaitGroup
 	for i, node := range nodes {
 		calls.Go(func() {
-			answers[i], errs[i] = transport.Call[[]consensus.Description](ctx, endpoint, node, describeMethod, struct{}{})
+			answers[i], errs[i] = transport.Call[[]consensus.Description](ctx, endpoint, node, DescribeMethod, struct{}{})
 		})
 	}
 	calls.Wait()
