@@ -38,3 +38,34 @@ To separate that from the client's own TLS handshake, I timed reads on an open c
 | Each hub reads the totals every 5 s | 4.2 (3.0 to 11.6), the same as its later reads |
 
 Dialling at start would have removed only the handshakes. A periodic read also follows changes of leader and of sections, and is five lines. It was not measured at a million bands.
+
+## Rankings after many swaps
+
+Every leaderboard or contest read replayed all swaps and read all their bands, and only the read of the leaders was shared. It had not been measured.
+
+I ran the arena (62,000 bands, three hubs, three aggregators) on ten cores of an AMD EPYC, made the swaps through the API, and read
+`/v1/leaderboard` from one hub in closed loops for 4 s. That hub was restarted with each version in turn, three times. The replacement bands were not simulated,
+so they never reported, and the old bands kept shaking. Each cell is the median latency of a run, in ms.
+
+| Swaps | Readers | Before | Shared | Shared, with fewer copies |
+|---|---|---|---|---|
+| 0 | 1 | 2.1, 2.4, 2.5 | 2.1, 2.5, 2.6 | |
+| 0 | 50 | 3.9, 4.5, 4.8 | 4.5, 4.7, 4.7 | |
+| 1,000 | 1 | 5.5, 4.7, 3.9 | 5.0, 4.0, 4.3 | |
+| 1,000 | 50 | 52, 46, 39 | 10.4, 7.6, 8.3 | |
+| 50,000 | 1 | 128, 138, 178 | 118, 170, 162 | 110, 144, 124 |
+| 50,000 | 50 | 1,500, 1,731, 2,785 | 228, 295, 295 | 201, 267, 238 |
+
+With 50,000 swaps and 50 readers, the hub used 4.0 to 6.0 cores before and 1.4 to 1.5 after, and the aggregators 1.6 to 1.7 and 0.5 to 0.8.
+In the third old run 13 reads failed. Without swaps, 50 readers got 10,406, 9,401 and 8,124 reads a second before, and 9,157, 8,911 and 8,545 after:
+the extra goroutine hand-off may cost a few percent.
+
+| Option | Verdict |
+|---|---|
+| **Share the replay, the read of the bands and their sort, for each event or contest** | Chosen. The key has no limit, so screens of different lengths share too. A reader passes its own barrier and takes only a read that starts afterwards, which is why 50 readers wait about twice as long as one |
+| **Index the bands instead of copying them into a map, and allocate the result once** | Kept; the last column |
+| Cache the replay until the next swap | Not built. I expected the replay to dominate, but it was 16% of the read's CPU time; merging was 38% and sorting 31% |
+| Cache the ranking for a short time | Not built. It would miss an acknowledged swap, or show a lower score than another hub has |
+| Read only the bands that can rank | Not built. A replacement's score is its own count plus what it received, and only its shard knows the first |
+
+One read still costs time in proportion to the swaps. Removing that needs the shards to hold the transfers, which changes their stored state.

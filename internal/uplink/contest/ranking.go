@@ -9,70 +9,59 @@ import (
 	"github.com/serinth-live/serinth/internal/uplink/totals"
 )
 
-// adjustment turns a band's own count into its guest's score.
-type adjustment struct {
-	// transferredShakes is the part of the band's own count that went to other bands, and receivedShakes what came from them.
-	transferredShakes, receivedShakes uint64
-	// section stands in until the band has reported.
-	section string
+// rankingKey names the ranking of a contest or, if contestID is 0, the leaderboard of event.
+type rankingKey struct{ event, contestID uint32 }
+
+// swappedBands is what the swaps change in one ranking, at any limit. Concurrent readers share it, so it is immutable.
+type swappedBands struct {
+	adjustments adjustments
+	// ranked has the bands of adjustments that have a score, best first.
+	ranked []totals.Band
+	// holders is the result of findFinalHolders.
+	holders map[uint32]Swap
 }
 
-// adjustments has an element for each band of a swap.
-type adjustments map[uint32]adjustment
-
-// getAdjustments replays the transfers for which getShakes has the old band's own count.
-func (l transferList) getAdjustments(getShakes func(transfer) (shakes uint64, isIncluded bool)) adjustments {
-	a := adjustments{}
-	for _, t := range l {
-		if shakes, isIncluded := getShakes(t); isIncluded {
-			from, to := a[t.OldBandID], a[t.NewBandID]
-			shakes = max(shakes, from.transferredShakes)
-			a[t.NewBandID] = adjustment{to.transferredShakes, to.receivedShakes + from.receivedShakes + shakes - from.transferredShakes, t.Section}
-			a[t.OldBandID] = adjustment{shakes, 0, totals.UnboundSection}
-		}
+// fetchSwappedBands replays the transfers that this hub has applied, and reads their bands. Each reader passes its
+// own barrier and then waits for a call that starts later, so the result has every swap acknowledged before that reader began.
+func (s *Service) fetchSwappedBands(ctx context.Context, key rankingKey) (swapped swappedBands, err error) {
+	transfers := s.transfers.Get()
+	if key.contestID != 0 {
+		swapped.holders = transfers.findFinalHolders(key)
 	}
-	return a
-}
-
-// rankBands returns the best limit bands after the adjustments. readLeaders and readBands return bands with their own counts.
-func (a adjustments) rankBands(limit int, readLeaders func(limit int) ([]totals.Band, error), readBands func(bandIDs []uint32) ([]totals.Band, error)) ([]totals.Band, error) {
-	if len(a) == 0 || limit == 0 {
-		return readLeaders(limit)
+	if swapped.adjustments = transfers.getAdjustments(key); len(swapped.adjustments) == 0 {
+		return swapped, nil
 	}
-	reported, err := readBands(slices.Collect(maps.Keys(a)))
+	var reported []totals.Band
+	if bandIDs := slices.Collect(maps.Keys(swapped.adjustments)); key.contestID == 0 {
+		reported, err = s.shards.ReadBands(ctx, key.event, bandIDs)
+	} else {
+		reported, err = s.shards.ReadContestBands(ctx, key.event, key.contestID, bandIDs)
+	}
 	if err != nil {
-		return nil, err
+		return swappedBands{}, err
+	}
+	swapped.ranked = swapped.adjustments.adjustBands(reported)
+	slices.SortFunc(swapped.ranked, dedup.CompareBands)
+	return swapped, nil
+}
+
+// rankBands returns the best limit bands after the swaps. readLeaders returns bands with their own counts.
+func (s swappedBands) rankBands(limit int, readLeaders func(limit int) ([]totals.Band, error)) ([]totals.Band, error) {
+	if len(s.adjustments) == 0 {
+		return readLeaders(limit)
 	}
 	for readLimit := limit; ; readLimit *= 2 {
 		leaders, err := readLeaders(readLimit)
 		if err != nil {
 			return nil, err
 		}
-		ranked := slices.DeleteFunc(slices.Clone(leaders), func(band totals.Band) bool { _, isAdjusted := a[band.BandID]; return isAdjusted })
+		ranked := slices.DeleteFunc(slices.Clone(leaders), func(band totals.Band) bool { _, isAdjusted := s.adjustments[band.BandID]; return isAdjusted })
 		if len(ranked) >= limit || len(leaders) < readLimit {
-			ranked = append(ranked, a.adjustBands(reported)...)
+			ranked = append(ranked, s.ranked[:min(limit, len(s.ranked))]...)
 			slices.SortFunc(ranked, dedup.CompareBands)
 			return ranked[:min(limit, len(ranked))], nil
 		}
 	}
-}
-
-// adjustBands returns the bands of a that have a score. reported holds those that have reported.
-func (a adjustments) adjustBands(reported []totals.Band) (adjusted []totals.Band) {
-	bands := make(map[uint32]totals.Band, len(reported))
-	for _, band := range reported {
-		bands[band.BandID] = band
-	}
-	for bandID, change := range a {
-		band, hasReported := bands[bandID]
-		if !hasReported {
-			band = totals.Band{BandID: bandID, Section: change.section}
-		}
-		if band.Shakes = band.Shakes - min(band.Shakes, change.transferredShakes) + change.receivedShakes; band.Shakes > 0 {
-			adjusted = append(adjusted, band)
-		}
-	}
-	return adjusted
 }
 
 // ReadLeaders is [totals.Client.ReadLeaderboard] with the shakes of swapped bands under their replacements. event must not be 0.
@@ -80,24 +69,27 @@ func (s *Service) ReadLeaders(ctx context.Context, event uint32, limit int) ([]t
 	if err := s.machine.ReadBarrier(ctx); err != nil { // Without it, this hub could lack an acknowledged swap.
 		return nil, err
 	}
-	return s.transfers.Get().getAdjustments(func(t transfer) (uint64, bool) { return t.Shakes, t.Event == event }).rankBands(limit,
-		func(limit int) ([]totals.Band, error) { return s.shards.ReadLeaderboard(ctx, event, limit) },
-		func(bandIDs []uint32) ([]totals.Band, error) { return s.shards.ReadBands(ctx, event, bandIDs) })
+	swapped, err := s.swappedBandReads.Read(ctx, rankingKey{event: event})
+	if err != nil {
+		return nil, err
+	}
+	return swapped.rankBands(limit, func(limit int) ([]totals.Band, error) { return s.shards.ReadLeaderboard(ctx, event, limit) })
 }
 
 // readResult fills in the scores of standing's contest.
-func (s *Service) readResult(ctx context.Context, standing *Standing, limit int) error {
-	transfers, contest := s.transfers.Get(), standing.Contest
-	leaders, err := transfers.getAdjustments(func(t transfer) (uint64, bool) {
-		score, isScored := t.Scores[contest.ID]
-		return score, isScored
-	}).rankBands(limit, func(limit int) (_ []totals.Band, err error) {
+func (s *Service) readResult(ctx context.Context, standing *Standing, limit int) (err error) {
+	contest := standing.Contest
+	var swapped swappedBands
+	if limit > 0 { // Swaps do not change the sums.
+		if swapped, err = s.swappedBandReads.Read(ctx, rankingKey{contest.Event, contest.ID}); err != nil {
+			return err
+		}
+	}
+	leaders, err := swapped.rankBands(limit, func(limit int) (_ []totals.Band, err error) {
 		standing.ContestResult, err = s.shards.ReadContest(ctx, contest.Event, contest.ID, limit)
 		return standing.Leaders, err
-	}, func(bandIDs []uint32) ([]totals.Band, error) {
-		return s.shards.ReadContestBands(ctx, contest.Event, contest.ID, bandIDs)
 	})
-	standing.Leaders, standing.holders = slices.Clone(leaders), transfers.findFinalHolders(contest)
+	standing.Leaders, standing.holders = slices.Clone(leaders), swapped.holders
 	for index, band := range leaders {
 		if swap, isSwapped := standing.holders[band.BandID]; isSwapped {
 			standing.Leaders[index].Section = swap.Section

@@ -36,8 +36,9 @@ type Service struct {
 	close      *control.Command[uint32, Contest]
 	markSealed *control.Command[uint32, struct{}]
 
-	transfers   *control.Section[transferList]
-	addTransfer *control.Command[transfer, struct{}]
+	transfers        *control.Section[transferList]
+	addTransfer      *control.Command[transfer, struct{}]
+	swappedBandReads *totals.ReadSharer[rankingKey, swappedBands]
 }
 
 // NewService registers the contests' section on machine. The log's leader must run [Service.SyncShards] and [Service.SealContests].
@@ -54,6 +55,7 @@ func NewService(machine *control.Machine, shards Shards, readClock func() venuec
 	})
 	s.transfers = control.NewSection(machine, "score_transfers", transferList{})
 	s.addTransfer = control.NewCommand(s.transfers, "add", s.applyTransfer)
+	s.swappedBandReads = totals.NewReadSharer(s.fetchSwappedBands)
 	return s
 }
 

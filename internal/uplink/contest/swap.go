@@ -33,6 +33,15 @@ type transfer struct {
 	LastContestID uint32            `json:"last_contest_id"`
 }
 
+// getShakes returns the old band's own count in the ranking of key, if t affects that ranking.
+func (t *transfer) getShakes(key rankingKey) (shakes uint64, isIncluded bool) {
+	if key.contestID == 0 {
+		return t.Shakes, t.Event == key.event
+	}
+	shakes, isIncluded = t.Scores[key.contestID]
+	return shakes, isIncluded
+}
+
 // transferList is the replicated state, by rising index. It is immutable.
 type transferList []transfer
 
@@ -87,11 +96,11 @@ func (s *Service) applyTransfer(l transferList, t transfer, _ control.Meta) (tra
 	return l.add(t, s.history.Get()), struct{}{}, nil
 }
 
-// findFinalHolders returns, for each band that was swapped after contest became final, the last swap of its guest.
-func (l transferList) findFinalHolders(contest Contest) map[uint32]Swap {
+// findFinalHolders returns, for each band that was swapped after the contest of key became final, the last swap of its guest.
+func (l transferList) findFinalHolders(key rankingKey) map[uint32]Swap {
 	holders := map[uint32]Swap{}
 	for _, t := range slices.Backward(l) {
-		if _, isScored := t.Scores[contest.ID]; t.Event == contest.Event && contest.ID <= t.LastContestID && !isScored {
+		if _, isScored := t.getShakes(key); t.Event == key.event && key.contestID <= t.LastContestID && !isScored {
 			holders[t.OldBandID] = cmp.Or(holders[t.NewBandID], t.Swap)
 		}
 	}

@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"pgregory.net/rapid"
 
@@ -126,5 +129,70 @@ func TestSwapKeepsAFinalResultAndTheNextEvent(t *testing.T) {
 	}
 	if leaders, err := f.ReadLeaders(ctx, 2, 1); err != nil || formatRanking(leaders) != "1:50 " {
 		t.Errorf("leaderboard of the next event is %+v, %v, expected band 1", leaders, err)
+	}
+}
+
+// blockingShards counts the reads of band 2, and blocks them until released is closed.
+type blockingShards struct {
+	scoreShards
+	released  chan struct{}
+	readCount atomic.Int32
+}
+
+func (s *blockingShards) ReadBands(ctx context.Context, event uint32, bandIDs []uint32) ([]totals.Band, error) {
+	if slices.Contains(bandIDs, 2) {
+		s.readCount.Add(1)
+		<-s.released
+	}
+	return s.scoreShards.ReadBands(ctx, event, bandIDs)
+}
+
+func (s *blockingShards) ReadContestBands(ctx context.Context, event, _ uint32, bandIDs []uint32) ([]totals.Band, error) {
+	return s.ReadBands(ctx, event, bandIDs)
+}
+
+func TestReadersShareOneReadOfSwappedBandsThatHasEveryEarlierSwap(t *testing.T) {
+	for name, readRanking := range map[string]func(context.Context, *fixture, int) ([]totals.Band, error){
+		"leaderboard": func(ctx context.Context, f *fixture, limit int) ([]totals.Band, error) {
+			return f.ReadLeaders(ctx, dedup.FirstEvent, limit)
+		},
+		"contest": func(ctx context.Context, f *fixture, limit int) ([]totals.Band, error) {
+			standing, err := f.ReadStanding(ctx, Latest, limit)
+			return standing.Leaders, err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				counts := scoreShards{1: 50, 3: 40, 5: 45}
+				f, shards := newSwapFixture(t, counts), &blockingShards{scoreShards: counts, released: make(chan struct{})}
+				f.shards = shards
+				swapBand := func(swap Swap) {
+					if err := f.TransferScores(t.Context(), swap); err != nil {
+						t.Error(err)
+					}
+				}
+				swapBand(Swap{Index: 1, OldBandID: 1, NewBandID: 2})
+				var readers sync.WaitGroup
+				firstCtx, cancelFirst := context.WithCancel(t.Context())
+				readers.Go(func() { _, _ = readRanking(firstCtx, f, 3) })
+				synctest.Wait() // The read in flight lacks the next swap.
+				swapBand(Swap{Index: 2, OldBandID: 3, NewBandID: 4})
+				for index := range 50 {
+					readers.Go(func() {
+						expected := []string{"2:50 ", "2:50 5:45 ", "2:50 5:45 4:40 "}[index%3]
+						if leaders, err := readRanking(t.Context(), f, index%3+1); err != nil || formatRanking(leaders) != expected {
+							t.Errorf("ranking is %swith error %v, expected %s", formatRanking(leaders), err, expected)
+						}
+					})
+				}
+				synctest.Wait()
+				cancelFirst() // The others do not depend on the reader that started the reads.
+				close(shards.released)
+				readers.Wait()
+				if readCount := shards.readCount.Load(); readCount != 2 {
+					t.Errorf("51 readers made %d reads of the swapped bands, expected 2", readCount)
+				}
+			})
+		})
 	}
 }

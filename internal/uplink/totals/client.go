@@ -70,9 +70,9 @@ type Client struct {
 	getView func() *control.View
 	call    func(ctx context.Context, aggregator config.Name, isBulk bool, requests []shardRequest) ([]shardReply, error)
 
-	totalsReads      *readSharer[uint32, Totals]
-	leaderboardReads *readSharer[leaderboardKey, []Band]
-	contestReads     *readSharer[contestKey, ContestResult]
+	totalsReads      *ReadSharer[uint32, Totals]
+	leaderboardReads *ReadSharer[leaderboardKey, []Band]
+	contestReads     *ReadSharer[contestKey, ContestResult]
 	largeQueries     *semaphore.Weighted
 
 	mutex  sync.Mutex
@@ -92,7 +92,7 @@ func NewClient(endpoint *transport.Endpoint, getView func() *control.View) *Clie
 		}
 		return streams.call(ctx, streamKey{member, isBulk}, requests)
 	}
-	c.totalsReads, c.leaderboardReads, c.contestReads = newReadSharer(c.fetchTotals), newReadSharer(c.fetchLeaderboard), newReadSharer(c.fetchContest)
+	c.totalsReads, c.leaderboardReads, c.contestReads = NewReadSharer(c.fetchTotals), NewReadSharer(c.fetchLeaderboard), NewReadSharer(c.fetchContest)
 	return c
 }
 
@@ -114,7 +114,7 @@ func (c *Client) addressAllShards(request shardRequest) []shardRequest {
 
 // ReadTotals returns an event's totals. Concurrent callers share the result and must not modify it.
 func (c *Client) ReadTotals(ctx context.Context, event uint32) (Totals, error) {
-	return c.totalsReads.get(ctx, c.resolveEvent(event))
+	return c.totalsReads.Read(ctx, c.resolveEvent(event))
 }
 
 func (c *Client) fetchTotals(ctx context.Context, event uint32) (Totals, error) {
@@ -139,7 +139,7 @@ func (c *Client) ReadLeaderboard(ctx context.Context, event uint32, limit int) (
 	if limit < 1 {
 		return nil, fmt.Errorf("leaderboard limit is %d, expected 1 or more", limit)
 	}
-	return c.leaderboardReads.get(ctx, leaderboardKey{c.resolveEvent(event), limit})
+	return c.leaderboardReads.Read(ctx, leaderboardKey{c.resolveEvent(event), limit})
 }
 
 func (c *Client) fetchLeaderboard(ctx context.Context, key leaderboardKey) ([]Band, error) {

@@ -46,7 +46,7 @@ func (c *Client) ReadContest(ctx context.Context, event, contestID uint32, limit
 	if limit < 0 {
 		return ContestResult{}, fmt.Errorf("contest limit is %d, expected 0 or more", limit)
 	}
-	return c.contestReads.get(ctx, contestKey{c.resolveEvent(event), contestID, limit})
+	return c.contestReads.Read(ctx, contestKey{c.resolveEvent(event), contestID, limit})
 }
 
 // ReadContestBands is [Client.ReadBands] with each band's score in a contest as its shakes.

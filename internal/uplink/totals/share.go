@@ -13,10 +13,9 @@ type sharedRead[V any] struct {
 	err   error
 }
 
-// readSharer runs at most one read at a time for each key. Callers that arrive meanwhile share the next read.
+// ReadSharer runs at most one read at a time for each key. Callers that arrive meanwhile share the next read.
 // Unlike singleflight, it never joins a read in flight, which could return a value older than the call.
-type readSharer[K comparable, V any] struct {
-	// read must time out by itself.
+type ReadSharer[K comparable, V any] struct {
 	read func(context.Context, K) (V, error)
 
 	mutex sync.Mutex
@@ -24,11 +23,13 @@ type readSharer[K comparable, V any] struct {
 	next map[K]*sharedRead[V]
 }
 
-func newReadSharer[K comparable, V any](read func(context.Context, K) (V, error)) *readSharer[K, V] {
-	return &readSharer[K, V]{read: read, next: map[K]*sharedRead[V]{}}
+// NewReadSharer returns a sharer of read, which must time out by itself: no caller's context ends it.
+func NewReadSharer[K comparable, V any](read func(context.Context, K) (V, error)) *ReadSharer[K, V] {
+	return &ReadSharer[K, V]{read: read, next: map[K]*sharedRead[V]{}}
 }
 
-func (s *readSharer[K, V]) get(ctx context.Context, key K) (V, error) {
+// Read returns the result of a read for key that starts after this call. The caller must not modify it.
+func (s *ReadSharer[K, V]) Read(ctx context.Context, key K) (V, error) {
 	s.mutex.Lock()
 	awaited, isRunning := s.next[key]
 	if awaited == nil {
@@ -48,7 +49,7 @@ func (s *readSharer[K, V]) get(ctx context.Context, key K) (V, error) {
 	}
 }
 
-func (s *readSharer[K, V]) runReads(ctx context.Context, key K) {
+func (s *ReadSharer[K, V]) runReads(ctx context.Context, key K) {
 	for {
 		s.mutex.Lock()
 		current := s.next[key]
