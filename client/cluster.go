@@ -15,7 +15,7 @@ const readinessPollInterval = 100 * time.Millisecond
 type Cluster struct {
 	Hub              string     `json:"hub" doc:"The hub that answered"`
 	Leader           string     `json:"leader" doc:"The leader of the control log, or empty"`
-	IsReady          bool       `json:"ready" doc:"A venue is loaded, and every hub, aggregator and gateway is up and has no problem"`
+	IsReady          bool       `json:"ready" doc:"A venue is loaded, every shard has a leader, and every hub, aggregator and gateway is up and has no problem"`
 	Problems         []string   `json:"problems" doc:"Why the cluster is not ready"`
 	Alerts           []Alert    `json:"alerts" doc:"What needs attention, critical ones first; at most 50"`
 	Event            uint32     `json:"event"`
@@ -75,21 +75,21 @@ func (c *Client) GetCluster(ctx context.Context) (Cluster, error) {
 	return doJSON[Cluster](ctx, c, Request{Path: "/v1/cluster"})
 }
 
-// WaitUntilReady polls until [Cluster.IsReady]. If ctx ends first, the error lists the last problems.
-func (c *Client) WaitUntilReady(ctx context.Context) error {
+// WaitUntilReady polls until [Cluster.IsReady], and returns that state. If ctx ends first, the error lists the last problems.
+func (c *Client) WaitUntilReady(ctx context.Context) (Cluster, error) {
 	var cause error
 	for {
 		cluster, err := c.GetCluster(ctx)
 		switch {
 		case IsRefusal(err) || err == nil && cluster.IsReady:
-			return err
+			return cluster, err
 		case err == nil:
 			cause = fmt.Errorf("according to %s, %s", cluster.Hub, strings.Join(cluster.Problems, "; "))
 		case ctx.Err() == nil || cause == nil:
 			cause = err
 		}
 		if !sleepUnlessDone(ctx, readinessPollInterval) {
-			return fmt.Errorf("cluster is not ready: %w: %w", ctx.Err(), cause)
+			return Cluster{}, fmt.Errorf("cluster is not ready: %w: %w", ctx.Err(), cause)
 		}
 	}
 }

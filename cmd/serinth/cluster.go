@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -39,20 +40,27 @@ func newClusterStatusCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "status", Short: "Print the state of nodes, shards and the clock", Args: cobra.NoArgs}
 	waitTimeout := cmd.Flags().Duration("wait", 0, "wait this long for the cluster to be ready, and fail if it is not")
 	return newOperatorCommand(cmd, func(cmd *cobra.Command, api *client.Client, _ []string) (any, func(io.Writer), error) {
-		var waitErr error
-		if *waitTimeout > 0 {
-			ctx, cancel := context.WithTimeout(cmd.Context(), *waitTimeout)
-			defer cancel()
-			if waitErr = api.WaitUntilReady(ctx); client.IsRefusal(waitErr) {
-				return nil, nil, waitErr
-			}
-		}
-		cluster, err := api.GetCluster(cmd.Context())
-		if err == nil && waitErr != nil && !cluster.IsReady {
-			err = resultError{fmt.Errorf("the cluster is not ready after %v", *waitTimeout)}
-		}
+		cluster, err := readClusterStatus(cmd.Context(), api, *waitTimeout)
 		return cluster, func(w io.Writer) { printCluster(w, cluster) }, err
 	})
+}
+
+// readClusterStatus returns the first ready state within waitTimeout, or else the current one.
+// If waitTimeout is positive, a state that is not ready comes with a [resultError].
+func readClusterStatus(ctx context.Context, api *client.Client, waitTimeout time.Duration) (client.Cluster, error) {
+	if waitTimeout <= 0 {
+		return api.GetCluster(ctx)
+	}
+	waitCtx, cancel := context.WithTimeout(ctx, waitTimeout)
+	defer cancel()
+	if cluster, err := api.WaitUntilReady(waitCtx); err == nil || client.IsRefusal(err) {
+		return cluster, err
+	}
+	cluster, err := api.GetCluster(ctx)
+	if err == nil && !cluster.IsReady {
+		err = resultError{fmt.Errorf("the cluster is not ready after %v", waitTimeout)}
+	}
+	return cluster, err
 }
 
 func printCluster(w io.Writer, cluster client.Cluster) {

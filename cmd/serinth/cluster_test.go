@@ -2,10 +2,14 @@ package main
 
 import (
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/serinth-live/serinth/client"
+	"github.com/serinth-live/serinth/internal/sim/simtest"
 )
 
 func TestStatusGroupsGatewaysWithOneProblem(t *testing.T) {
@@ -30,4 +34,19 @@ func TestStatusGroupsGatewaysWithOneProblem(t *testing.T) {
 		cluster.Nodes[index].Problems = nil
 	}
 	expectLines(22, "38 gateways\t\t\tok", "gateway/38\t\t\tno clock", "gateway/39\t\t\tno clock")
+}
+
+func TestStatusPrintsTheStateThatEndedItsWait(t *testing.T) {
+	var requestCount atomic.Int32
+	hub := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintf(w, `{"ready": %t}`, requestCount.Add(1) == 2)
+	}))
+	defer hub.Close()
+	var output strings.Builder
+	cmd := newClusterStatusCommand()
+	cmd.SetOut(&output)
+	cmd.SetArgs([]string{"--wait", "1m", "--json", "--hub", hub.URL, "--token-file", simtest.WriteFile(t, "token", "token")})
+	if err := cmd.ExecuteContext(t.Context()); err != nil || !strings.Contains(output.String(), `"ready":true`) {
+		t.Errorf("command printed %s with error %v, expected a ready cluster", &output, err)
+	}
 }

@@ -91,6 +91,10 @@ func (s *Server) describeCluster(statuses map[config.Name]control.NodeStatus) cl
 		}
 	}
 	cluster.Shards = describeShards(view.Shards, statuses)
+	// Nodes do not report this during a change of leader, while each still names the old or the new one.
+	if leaderless := slices.DeleteFunc(slices.Clone(cluster.Shards), func(shard client.Shard) bool { return shard.Leader != "" }); len(leaderless) > 0 {
+		cluster.Problems = append(cluster.Problems, fmt.Sprintf("no leader for %d of %d shards", len(leaderless), len(cluster.Shards)))
+	}
 	if excess := len(cluster.Problems) - maxProblemCount; excess > 0 {
 		cluster.Problems = append(cluster.Problems[:maxProblemCount], fmt.Sprintf("%d more problems", excess))
 	}
