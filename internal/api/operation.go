@@ -106,7 +106,7 @@ func Register[I, O any](s *Server, operation Operation, handle func(context.Cont
 		MaxBodyBytes:     operation.MaxBodySize + 1, // huma refuses a body that reaches its limit.
 		BodyReadTimeout:  classLimits[operation.Class].timeout,
 		Middlewares: huma.Middlewares{func(ctx huma.Context, next func(huma.Context)) {
-			s.serveOperation(singleStatusContext{ctx}, operation, next)
+			s.serveOperation(ctx, operation, next)
 		}},
 	}
 	if !operation.IsPublic {

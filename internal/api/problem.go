@@ -33,12 +33,12 @@ func convertError(err error) huma.StatusError {
 // writeError sends err as problem details. Nothing may have been written before.
 func (s *Server) writeError(ctx huma.Context, err error) {
 	statusError := convertError(err)
-	_ = huma.WriteErr(s.api, ctx, statusError.GetStatus(), statusError.Error()) // It fails only if the client has left.
+	_ = huma.WriteErr(s.api, ctx, statusError.GetStatus(), statusError.Error()) // Problem details always encode, and encodeJSON discards write errors.
 }
 
 // serveUnmatched answers a request that matches no operation, with a page or with problem details.
 func (s *Server) serveUnmatched(w http.ResponseWriter, r *http.Request) {
-	ctx := singleStatusContext{humago.NewContext(&huma.Operation{}, r, w)}
+	ctx := humago.NewContext(&huma.Operation{}, r, w)
 	setWriteTimeout(ctx, stallTimeout)
 	var allowedMethods []string
 	for _, method := range []string{http.MethodGet, http.MethodPost, http.MethodPut, http.MethodPatch, http.MethodDelete} {

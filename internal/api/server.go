@@ -1,13 +1,10 @@
 package api
 
 import (
-	"bytes"
 	"context"
 	"crypto/tls"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -86,7 +83,7 @@ func NewServer(env *platform.Environment, machine *control.Machine, seating *sea
 	humaConfig := huma.DefaultConfig("Serinth", "1")
 	// The defaults would add a $schema field to every body and serve documents without a token.
 	humaConfig.CreateHooks, humaConfig.OpenAPIPath, humaConfig.DocsPath, humaConfig.SchemasPath = nil, "", "", ""
-	jsonFormat := huma.Format{Marshal: huma.DefaultJSONFormat.Marshal, Unmarshal: decodeStrictJSON}
+	jsonFormat := huma.Format{Marshal: encodeJSON, Unmarshal: decodeStrictJSON}
 	humaConfig.Formats = map[string]huma.Format{"application/json": jsonFormat, "json": jsonFormat}
 	humaConfig.RejectUnknownQueryParameters = true
 	humaConfig.Components.SecuritySchemes = map[string]*huma.SecurityScheme{securitySchemeName: {Type: "http", Scheme: "bearer"}}
@@ -96,18 +93,6 @@ func NewServer(env *platform.Environment, machine *control.Machine, seating *sea
 	s.addModeOperations()
 	s.addEvacuationOperations()
 	return s
-}
-
-func decodeStrictJSON(data []byte, value any) error {
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(value); err != nil {
-		return err
-	}
-	if _, err := decoder.Token(); err != io.EOF {
-		return errors.New("text follows the JSON value")
-	}
-	return nil
 }
 
 // SetPages serves handler, without a token, for GET requests outside /v1/ that match no operation.

@@ -14,6 +14,9 @@ const (
 	chunkSize    = 64 << 10
 )
 
+// humaContext is an alias because an embedded field named Context would hide the method Context.
+type humaContext = huma.Context
+
 // transferContext ends an upload or an export whose client stalls, long before its class's timeout.
 type transferContext struct {
 	humaContext
