@@ -108,7 +108,8 @@ func newBenchFailoverCommand() *cobra.Command {
 			return nil, "", exitError{exitCodeBadInput, fmt.Errorf("--rate is 0, expected 1 to %d", bench.MaxRate)}
 		}
 		result, err := bench.RunFailover(cmd.Context(), options, killCount)
-		return result, fmt.Sprintf("lag            %d ms median, %d ms at p99, %d ms at worst\nkills          %d\nRaft terms     %d\nresent copies  %d\nexact          %t\n",
-			result.LagP50Ms, result.LagP99Ms, result.LagMaxMs, result.Kills, result.Terms, result.Resent, result.Exact), err
+		return result, fmt.Sprintf("lag            %d ms median, %d ms at p99, %d ms at worst\nkills          %d\nRaft terms     %d\nresent copies  %d\n"+
+			"load delayed   %d ms at worst\nexact          %t\n",
+			result.LagP50Ms, result.LagP99Ms, result.LagMaxMs, result.Kills, result.Terms, result.Resent, result.GeneratorDelayMaxMs, result.Exact), err
 	})
 }

@@ -33,16 +33,16 @@ type ledgerBand struct {
 
 // crowd generates reports and remembers what the totals must be.
 type crowd struct {
-	bands   []ledgerBand
-	random  *rand.Rand
-	reports uint64
-	shakes  uint64
-	// observeReport, if not nil, is called with the band of each new report.
+	bands  []ledgerBand
+	random *rand.Rand
+	// observeReport, if not nil, is called with the band of each new report. Regions call it concurrently.
 	observeReport func(*ledgerBand)
 }
 
+func newRandom() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) }
+
 func newCrowd(bandCount int, bandMasterKey radio.Key) *crowd {
-	c := &crowd{random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
+	c := &crowd{random: newRandom()}
 	isUsed := map[uint32]bool{0: true}
 	for len(c.bands) < bandCount {
 		if id := c.random.Uint32(); !isUsed[id] {
@@ -51,6 +51,23 @@ func newCrowd(bandCount int, bandMasterKey radio.Key) *crowd {
 		}
 	}
 	return c
+}
+
+// getPart returns one of partCount nearly equal parts of items.
+func getPart[T any](items []T, index, partCount int) []T {
+	return items[index*len(items)/partCount : (index+1)*len(items)/partCount]
+}
+
+// getRegion returns a generator for one part of the bands, which records its reports in the ledger of c.
+func (c *crowd) getRegion(index, regionCount int) *crowd {
+	return &crowd{bands: getPart(c.bands, index, regionCount), random: newRandom(), observeReport: c.observeReport}
+}
+
+func (c *crowd) sumLedger() (reports, shakes uint64) {
+	for _, band := range c.bands {
+		reports, shakes = reports+uint64(band.reports), shakes+uint64(band.shakes)
+	}
+	return reports, shakes
 }
 
 func getSectionName(bandIndex int) string { return fmt.Sprintf("S%d", bandIndex/sectionSize) }
@@ -84,7 +101,6 @@ func (c *crowd) generateReports(reportCount int, timestamp uint32, copies [][]by
 		band.reports++
 		band.bootShakes += shakes
 		band.shakes += shakes
-		c.shakes += uint64(shakes)
 		packet := radio.AppendReport(buffer[:0], band.key, &radio.Report{
 			BandID: band.id, Event: dedup.FirstEvent, BootCount: uint16(boot), Sequence: sequence, Shakes: band.bootShakes,
 			Frame: timestamp, IsWorn: true, BatteryPercent: 100,
@@ -97,7 +113,6 @@ func (c *crowd) generateReports(reportCount int, timestamp uint32, copies [][]by
 			copies[gateway] = append(copies[gateway], packet...)
 		}
 	}
-	c.reports += uint64(reportCount)
 }
 
 // countMismatches returns the number of bands and sums that differ from the ledger.
@@ -117,7 +132,7 @@ func (c *crowd) countMismatches(sums totals.Totals, bands []totals.Band) (mismat
 		section.Reports += uint64(band.reports)
 		section.Shakes += uint64(band.shakes)
 	}
-	if sums.Reports != c.reports || sums.Shakes != c.shakes || !slices.Equal(sums.Sections, expectedSections) {
+	if reports, shakes := c.sumLedger(); sums.Reports != reports || sums.Shakes != shakes || !slices.Equal(sums.Sections, expectedSections) {
 		mismatchCount++
 	}
 	return mismatchCount + len(counted)

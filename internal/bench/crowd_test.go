@@ -16,6 +16,7 @@ func TestVerificationNoticesEveryKindOfDifference(t *testing.T) {
 	if size := len(slices.Concat(copies...)); size != 100*copiesPerReport*radio.ReportSize {
 		t.Fatalf("gateways heard %d bytes", size)
 	}
+	_, shakes := crowd.sumLedger()
 	for name, corrupt := range map[string]func(*totals.Totals, *[]totals.Band){
 		"":             func(*totals.Totals, *[]totals.Band) {},
 		"total":        func(sums *totals.Totals, _ *[]totals.Band) { sums.Shakes++ },
@@ -24,8 +25,8 @@ func TestVerificationNoticesEveryKindOfDifference(t *testing.T) {
 		"unknown band": func(_ *totals.Totals, bands *[]totals.Band) { *bands = append(*bands, totals.Band{}) },
 	} {
 		sums := totals.Totals{
-			Counts:   dedup.Counts{Shakes: crowd.shakes, Reports: 100},
-			Sections: []totals.SectionTotals{{Section: getSectionName(0), Shakes: crowd.shakes, Reports: 100}},
+			Counts:   dedup.Counts{Shakes: shakes, Reports: 100},
+			Sections: []totals.SectionTotals{{Section: getSectionName(0), Shakes: shakes, Reports: 100}},
 		}
 		var bands []totals.Band
 		for _, band := range crowd.bands {

@@ -34,6 +34,8 @@ type FailoverResult struct {
 	LagP50Ms int64 `json:"lag_p50_ms"`
 	LagP99Ms int64 `json:"lag_p99_ms"`
 	LagMaxMs int64 `json:"lag_max_ms"`
+	// GeneratorDelayMaxMs is how far the load fell behind its schedule. Seconds mean that this machine cannot offer the rate.
+	GeneratorDelayMaxMs int64 `json:"generator_delay_max_ms"`
 }
 
 // RunFailover measures the totals' lag at options.Rate while it kills killCount aggregators in turn, and verifies
@@ -44,9 +46,9 @@ func RunFailover(ctx context.Context, options Options, killCount int) (FailoverR
 
 func (r *run) measureFailover(ctx context.Context, killCount int) (result FailoverResult, err error) {
 	var tracker lagTracker
-	reportCount, sampleInterval := 0, max(1, r.options.Rate/copiesPerReport/lagSamplesPerSecond)
+	sampleInterval := uint32(max(1, r.options.Rate/copiesPerReport/lagSamplesPerSecond))
 	r.crowd.observeReport = func(band *ledgerBand) {
-		if reportCount++; reportCount%sampleInterval == 0 {
+		if (band.id+band.reports)%sampleInterval == 0 { // IDs are random.
 			tracker.addSample(lagSample{band.id, uint64(band.reports), time.Now()})
 		}
 	}
@@ -56,7 +58,11 @@ func (r *run) measureFailover(ctx context.Context, killCount int) (result Failov
 		return result, err
 	}
 	load, loadCtx := errgroup.WithContext(ctx)
-	load.Go(func() error { return offerRate(loadCtx, r.crowd, r.gateways, r.options.Duration, r.options.Rate) })
+	var generatorDelay time.Duration
+	load.Go(func() (err error) {
+		generatorDelay, err = offerRate(loadCtx, r.crowd, r.gateways, r.options.Duration, r.options.Rate)
+		return err
+	})
 	load.Go(func() error { return r.killAggregators(ctx, killCount) })
 	if err := load.Wait(); err != nil {
 		return result, cmp.Or(context.Cause(ctx), err)
@@ -75,6 +81,7 @@ func (r *run) measureFailover(ctx context.Context, killCount int) (result Failov
 	result = FailoverResult{
 		Kills: killCount, Terms: termsAfter - termsBefore, LagP50Ms: tracker.getQuantile(0.5, now).Milliseconds(),
 		LagP99Ms: tracker.getQuantile(0.99, now).Milliseconds(), LagMaxMs: tracker.getQuantile(1, now).Milliseconds(),
+		GeneratorDelayMaxMs: generatorDelay.Milliseconds(),
 	}
 	result.Verification, err = r.verifyTotals(ctx)
 	return result, err

@@ -33,7 +33,7 @@ func (r *run) measureIngest(ctx context.Context) (Result, error) {
 	if r.options.Rate == 0 {
 		err = sendAtFullRate(ctx, r.crowd, r.gateways, r.options.Duration)
 	} else {
-		err = offerRate(ctx, r.crowd, r.gateways, r.options.Duration, r.options.Rate)
+		_, err = offerRate(ctx, r.crowd, r.gateways, r.options.Duration, r.options.Rate)
 	}
 	elapsed := time.Since(start)
 	after, usageErr := r.cluster.readUsage()

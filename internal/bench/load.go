@@ -3,10 +3,11 @@ package bench
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/serinth-live/serinth/internal/async"
 )
 
 const (
@@ -18,8 +19,8 @@ const (
 	maxReportsPerBand = 2
 	// arrivalInterval is how often copies arrive at the gateways at a fixed rate.
 	arrivalInterval = 5 * time.Millisecond
-	// gatewaysPerAdder is the number of gateways whose arrivals one goroutine queues.
-	gatewaysPerAdder = 128
+	// gatewaysPerRegion is the least number of gateways for which one goroutine generates reports.
+	gatewaysPerRegion = 40
 )
 
 // sendAtFullRate offers as much as the aggregators acknowledge, for duration.
@@ -53,36 +54,44 @@ func sendAtFullRate(ctx context.Context, crowd *crowd, gateways []*gateway, dura
 }
 
 // offerRate offers copiesPerSecond for duration, and leaves the batching to the forwarders, as in a show.
-func offerRate(ctx context.Context, crowd *crowd, gateways []*gateway, duration time.Duration, copiesPerSecond int) error {
-	ticker := time.NewTicker(arrivalInterval)
-	defer ticker.Stop()
-	copies := make([][]byte, len(gateways))
-	for start := time.Now(); time.Since(start) < duration; {
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-			return context.Cause(ctx)
+// It returns the longest time by which a generator was behind that schedule.
+func offerRate(ctx context.Context, crowd *crowd, gateways []*gateway, duration time.Duration, copiesPerSecond int) (maxDelay time.Duration, err error) {
+	regionCount := max(1, min(len(gateways)/gatewaysPerRegion, len(crowd.bands)))
+	delays := make([]time.Duration, regionCount)
+	var generators errgroup.Group
+	for index := range regionCount {
+		generators.Go(func() (err error) {
+			delays[index], err = offerRegionRate(ctx, crowd.getRegion(index, regionCount), getPart(gateways, index, regionCount), duration, float64(copiesPerSecond)/float64(regionCount))
+			return err
+		})
+	}
+	err = generators.Wait()
+	return slices.Max(delays), err
+}
+
+// offerRegionRate keeps its step size when it is late. Larger arrivals would make it later still.
+func offerRegionRate(ctx context.Context, crowd *crowd, gateways []*gateway, duration time.Duration, copiesPerSecond float64) (maxDelay time.Duration, err error) {
+	copies, start, reportCount := make([][]byte, len(gateways)), time.Now(), 0
+	for offset := arrivalInterval; offset <= duration; offset += arrivalInterval {
+		if err := async.Sleep(ctx, offset-time.Since(start)); err != nil {
+			return 0, err
 		}
-		dueCount := uint64(time.Since(start).Seconds() * float64(copiesPerSecond) / copiesPerReport)
-		crowd.generateReports(int(dueCount-crowd.reports), getTimestamp(gateways[0].origin), copies)
-		var adders sync.WaitGroup
-		for first := 0; first < len(gateways); first += gatewaysPerAdder {
-			adders.Go(func() {
-				for index := first; index < min(first+gatewaysPerAdder, len(gateways)); index++ {
-					gateways[index].addCopies(copies[index])
-					copies[index] = copies[index][:0]
-				}
-			})
+		maxDelay = max(maxDelay, time.Since(start)-offset)
+		dueCount := int(offset.Seconds() * copiesPerSecond / copiesPerReport)
+		crowd.generateReports(dueCount-reportCount, getTimestamp(gateways[0].origin), copies)
+		reportCount = dueCount
+		for index, gateway := range gateways {
+			gateway.addCopies(copies[index])
+			copies[index] = copies[index][:0]
 		}
-		adders.Wait()
 	}
 	for _, gateway := range gateways {
 		gateway.forwarder.Flush()
 	}
 	for _, gateway := range gateways {
 		if err := gateway.waitUntilIdle(ctx); err != nil {
-			return err
+			return 0, err
 		}
 	}
-	return nil
+	return maxDelay, nil
 }

@@ -111,7 +111,8 @@ func (r *run) connect(ctx context.Context) error {
 
 // verifyTotals requires that the gateways are idle.
 func (r *run) verifyTotals(ctx context.Context) (Verification, error) {
-	verification := Verification{Reports: r.crowd.reports, Unacknowledged: r.crowd.reports * copiesPerReport}
+	reports, _ := r.crowd.sumLedger()
+	verification := Verification{Reports: reports, Unacknowledged: reports * copiesPerReport}
 	for _, gateway := range r.gateways {
 		status := gateway.forwarder.GetStatus()
 		verification.Unacknowledged -= status.Acknowledged
