@@ -43,7 +43,7 @@ func newBottleneck(t *testing.T) *bottleneck {
 
 func (b *bottleneck) electLeader(index int, term uint64) {
 	for _, gateway := range b.gateways {
-		gateway.handleRoutes(gateway.addLink(index, 0), ingest.Routes{Credit: bottleneckCredit, LedShards: []ingest.LedShard{{Term: term}}})
+		gateway.handleRoutes(b.now, gateway.addLink(index, 0), ingest.Routes{Credit: bottleneckCredit, LedShards: []ingest.LedShard{{Term: term}}})
 	}
 }
 

@@ -84,11 +84,9 @@ func (f *Forwarder) handleMessage(from *link, kind byte, payload []byte) error {
 			return err
 		}
 		f.mutex.Lock()
-		hasNewLeader := f.router.handleRoutes(from, routes)
-		f.mutex.Unlock()
-		if hasNewLeader {
-			f.Flush()
-		}
+		defer f.mutex.Unlock()
+		f.router.handleRoutes(f.getElapsed(), from, routes)
+		f.wakeWriters()
 		return nil
 	default:
 		return fmt.Errorf("ingest stream has a message of unknown kind %d", kind)

@@ -86,10 +86,18 @@ func (f *Forwarder) flush(isUrgent bool) {
 	for link, connection := range f.connections {
 		if link.isStalled(now) {
 			connection.close(errStalled)
-		} else if len(link.outbox) > 0 {
-			for index := range link.outbox {
-				link.outbox[index].IsUrgent = link.outbox[index].IsUrgent || isUrgent
-			}
+		}
+		for index := range link.outbox {
+			link.outbox[index].IsUrgent = link.outbox[index].IsUrgent || isUrgent
+		}
+	}
+	f.wakeWriters()
+}
+
+// wakeWriters requires the mutex.
+func (f *Forwarder) wakeWriters() {
+	for link, connection := range f.connections {
+		if len(link.outbox) > 0 {
 			connection.hasOutbox.Notify()
 		}
 	}

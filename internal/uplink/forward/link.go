@@ -100,14 +100,16 @@ func (r *router) removeLink(removed *link) {
 	r.updateLeaders()
 }
 
-// handleRoutes reports whether a shard has a new leader, which is a reason to flush at once.
-func (r *router) handleRoutes(from *link, routes ingest.Routes) bool {
+// handleRoutes flushes the shards that have a new leader, and no others: an extra batch from every gateway
+// to every aggregator would make one election the cause of the next. See journal/election-storms.md.
+func (r *router) handleRoutes(now time.Duration, from *link, routes ingest.Routes) {
 	from.routes = routes
-	return r.updateLeaders()
+	r.flushShards(now, r.updateLeaders())
 }
 
 // updateLeaders derives each shard's leader from the current routes alone, so that nothing stale outlives a connection.
-func (r *router) updateLeaders() (hasNewLeader bool) {
+// It returns the shards that have a new leader or term.
+func (r *router) updateLeaders() (movedShards []int) {
 	routes := make([]route, len(r.shards))
 	for _, claimant := range r.links {
 		for _, led := range claimant.routes.LedShards {
@@ -119,16 +121,16 @@ func (r *router) updateLeaders() (hasNewLeader bool) {
 	for index, current := range routes {
 		shard := &r.shards[index]
 		if current.leader != nil && current != shard.route {
-			hasNewLeader, shard.backlogResumesAt = true, 0
+			movedShards, shard.backlogResumesAt = append(movedShards, index), 0
 		}
 		shard.route = current
 	}
-	if hasNewLeader {
+	if len(movedShards) > 0 {
 		for _, former := range r.links {
 			r.rerouteBatches(former, func(shard int) bool { return r.shards[shard].leader != nil && r.shards[shard].leader != former })
 		}
 	}
-	return hasNewLeader
+	return movedShards
 }
 
 func (r *router) rerouteBatches(from *link, isSelected func(shard int) bool) {

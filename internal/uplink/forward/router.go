@@ -39,8 +39,10 @@ type shardState struct {
 type router struct {
 	observer Observer
 	shards   []shardState
-	links    map[int]*link // By aggregator index.
-	counts   [outcomeCount]uint64
+	// shardIndexes lists every index of shards.
+	shardIndexes []int
+	links        map[int]*link // By aggregator index.
+	counts       [outcomeCount]uint64
 
 	malformedCount, resentCount uint64
 	nextBatchID                 uint32
@@ -48,7 +50,11 @@ type router struct {
 }
 
 func newRouter(shardCount int, observer Observer) *router {
-	return &router{observer: observer, shards: make([]shardState, shardCount), links: map[int]*link{}}
+	r := &router{observer: observer, shards: make([]shardState, shardCount), links: map[int]*link{}}
+	for index := range shardCount {
+		r.shardIndexes = append(r.shardIndexes, index)
+	}
+	return r
 }
 
 func (r *router) getQueuedCount() int {
@@ -141,10 +147,13 @@ func (r *router) dropOldestBacklog() bool {
 	return oldest != nil
 }
 
-// flush moves copies to the outboxes of the links, within their credit: all fresh copies first,
-// then the backlog from newest to oldest, with the shards taking turns.
-func (r *router) flush(now time.Duration) {
-	for index := range r.shards {
+// flush flushes every shard.
+func (r *router) flush(now time.Duration) { r.flushShards(now, r.shardIndexes) }
+
+// flushShards moves the copies of some shards to the outboxes of the links, within their credit:
+// all fresh copies first, then the backlog from newest to oldest, with the shards taking turns.
+func (r *router) flushShards(now time.Duration, indexes []int) {
+	for _, index := range indexes {
 		shard := &r.shards[index]
 		for _, fresh := range shard.takeFresh() {
 			if shard.leader.hasCredit(fresh) {
@@ -157,7 +166,7 @@ func (r *router) flush(now time.Duration) {
 	sentCounts := make([]int, len(r.shards))
 	for hasSent := true; hasSent; {
 		hasSent = false
-		for index := range r.shards {
+		for _, index := range indexes {
 			shard := &r.shards[index]
 			newest := len(shard.backlog) - 1
 			if newest < 0 || now < shard.backlogResumesAt || sentCounts[index] >= backlogQuota || !shard.leader.hasCredit(shard.backlog[newest]) {

@@ -57,12 +57,12 @@ func (f *fixture) addCopies(count int) {
 }
 
 // announce makes from claim every shard in term, or none if term is 0.
-func (f *fixture) announce(from *link, term uint64) bool {
+func (f *fixture) announce(from *link, term uint64) {
 	routes := ingest.Routes{Credit: testCredit}
 	for shard := range f.shards {
 		routes.LedShards = append(routes.LedShards, ingest.LedShard{Shard: shard, Term: term})
 	}
-	return f.handleRoutes(from, routes)
+	f.handleRoutes(f.now, from, routes)
 }
 
 func (f *fixture) connect(index int, term uint64) *link {
@@ -116,13 +116,12 @@ func TestSilentLeaderIsLeftWhenItsSuccessorAnnounces(t *testing.T) {
 	paused, successor := f.connect(0, 1), f.connect(1, 0)
 	f.addCopies(3)
 	original := f.flushTo(paused)[0]
-	if !f.announce(successor, 2) {
-		t.Error("a higher term is not reported as a new leader")
+	f.announce(successor, 2)
+	f.announce(paused, 1)
+	if len(paused.outbox) > 0 {
+		t.Errorf("the leader of a lower term got %v", paused.outbox)
 	}
-	if f.announce(paused, 1) {
-		t.Error("a lower term is reported as a new leader")
-	}
-	resent := f.flushTo(successor)
+	resent := successor.outbox
 	if len(resent) != 1 || !slices.Equal(resent[0].Copies, original.Copies) {
 		t.Fatalf("successor got %v, expected the unanswered batch", resent)
 	}
@@ -133,14 +132,23 @@ func TestSilentLeaderIsLeftWhenItsSuccessorAnnounces(t *testing.T) {
 	}
 }
 
+func TestElectionSendsNothingToOtherShards(t *testing.T) {
+	f := newFixture(t, 2)
+	unchanged, successor := f.connect(0, 1), f.connect(1, 0)
+	f.addCopies(100)
+	f.handleRoutes(f.now, successor, ingest.Routes{Credit: testCredit, LedShards: []ingest.LedShard{{Shard: 1, Term: 2}}})
+	if len(unchanged.outbox) != 0 || len(successor.outbox) != 1 || successor.outbox[0].IsUrgent {
+		t.Errorf("the leader of shard 0 got %d batches and that of shard 1 got %v, expected 0 and one that is not urgent", len(unchanged.outbox), successor.outbox)
+	}
+}
+
 func TestFreshCopiesPrecedeALimitedBacklog(t *testing.T) {
 	f := newFixture(t, 1)
 	f.addCopies(8 * ingest.MaxBatchSize)
 	f.flush(f.now)
-	leader := f.connect(0, 1)
 	f.addCopies(1)
 	var firstNumbers []uint32
-	for _, batch := range f.flushTo(leader) {
+	for _, batch := range f.connect(0, 1).outbox {
 		firstNumbers = append(firstNumbers, getNumbers(batch.Copies)[0])
 	}
 	if expected := []uint32{8 * ingest.MaxBatchSize, 7 * ingest.MaxBatchSize, 6 * ingest.MaxBatchSize}; !slices.Equal(firstNumbers, expected) {

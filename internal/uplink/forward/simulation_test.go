@@ -122,7 +122,7 @@ func (s *simulation) connect(gateway *router, index int) {
 	if link == nil {
 		link = gateway.addLink(index, 0)
 	}
-	gateway.handleRoutes(link, ingest.Routes{Credit: ingest.MaxBatchSize, LedShards: []ingest.LedShard{{Term: s.aggregators[index].term}}})
+	gateway.handleRoutes(s.now, link, ingest.Routes{Credit: ingest.MaxBatchSize, LedShards: []ingest.LedShard{{Term: s.aggregators[index].term}}})
 }
 
 func (s *simulation) deliverBatches(gateway *router, index int) {
