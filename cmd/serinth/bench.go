@@ -64,6 +64,7 @@ func configureBenchCommand(cmd *cobra.Command, options *bench.Options, measure f
 	flags.IntVar(&options.BandCount, "bands", options.BandCount, "number of bands")
 	flags.DurationVar(&options.Duration, "duration", options.Duration, "duration of the load")
 	flags.DurationVar(&options.FlushInterval, "flush-interval", 0, "gateways' flush interval with --rate (default: as in a show)")
+	flags.BoolVar(&options.IsFlushSimultaneous, "simultaneous-flushes", false, "make all gateways flush at once, instead of in groups as in a show")
 	flags.StringVar(&parentDirectory, "dir", "", "directory for the aggregators' temporary data (default: the system's temporary directory)")
 	flags.StringVar(&logLevel, "aggregator-log-level", "warn", "the aggregators' --log-level; info shows each election")
 	flags.IntVar(&pprofPort, "pprof-port", 0, "serve aggregator N's profiles on this loopback port plus N")

@@ -22,6 +22,8 @@ type Options struct {
 	Rate int
 	// FlushInterval is that of the gateways at a fixed Rate. Zero selects their default.
 	FlushInterval time.Duration
+	// IsFlushSimultaneous is that of [forward.Options].
+	IsFlushSimultaneous bool
 	// Directory receives the aggregators' directories.
 	Directory string
 	// GetCommand returns the command line of the aggregator with the given index and directory.

@@ -95,7 +95,9 @@ func (r *run) connect(ctx context.Context) error {
 			return err
 		}
 		gateway := &gateway{origin: origin, becameIdle: make(chan struct{}, 1)}
-		gateway.forwarder = forward.New(env, endpoint, r.views, forward.Options{Observer: gateway, FlushInterval: flushInterval})
+		gateway.forwarder = forward.New(env, endpoint, r.views, forward.Options{
+			Observer: gateway, FlushInterval: flushInterval, IsFlushSimultaneous: r.options.IsFlushSimultaneous,
+		})
 		r.gateways = append(r.gateways, gateway)
 		r.forwarders.Go(func() { _ = gateway.forwarder.Run(ctx) }) // It always returns nil.
 	}

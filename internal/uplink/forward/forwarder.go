@@ -1,7 +1,6 @@
 package forward
 
 import (
-	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -24,11 +23,14 @@ type Views interface {
 // Options configures a [Forwarder]. The zero value is valid.
 type Options struct {
 	Observer Observer
-	// GetVenueTime aligns the flushes of all gateways, so that each interval needs only one commit.
+	// GetVenueTime aligns the flushes of each group of gateways, so that they share a commit.
 	// Correctness does not depend on its values.
 	GetVenueTime func() radio.VenueTime
 	// FlushInterval defaults to 50 ms for three aggregators, rising to 200 ms for twelve.
 	FlushInterval time.Duration
+	// IsFlushSimultaneous puts all gateways in one group. At a festival that saves a quarter of the aggregators' CPU time. It is off because
+	// the bursts delay Raft and lengthen the lag; turn it on to measure that on other hardware. See journal/election-storms.md.
+	IsFlushSimultaneous bool
 }
 
 // Forwarder delivers the reports that a gateway hears to the aggregators. It is safe for concurrent use.
@@ -130,34 +132,4 @@ func (f *Forwarder) maintainConnection(ctx context.Context, aggregator config.Me
 	f.endpoint.Maintain(ctx, aggregator, ingest.Service, func(ctx context.Context, conn *transport.Conn) error {
 		return f.runConnection(ctx, conn, aggregator.Name)
 	})
-}
-
-// getDefaultFlushInterval keeps a gateway at 60 packets a second, since packets and not copies set the aggregators'
-// CPU time. The upper limit keeps the lag under a second through a failover. See journal/flush-interval.md.
-func getDefaultFlushInterval(aggregatorCount int) time.Duration {
-	return min(max(time.Duration(aggregatorCount)*time.Second/60, 50*time.Millisecond), 200*time.Millisecond)
-}
-
-func (f *Forwarder) runFlushes(ctx context.Context) {
-	timer := time.NewTimer(0)
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-timer.C:
-			f.flush(false)
-			interval := cmp.Or(f.options.FlushInterval, getDefaultFlushInterval(len(f.views.GetView().Aggregators)))
-			timer.Reset(getFlushDelay(f.options.GetVenueTime(), interval))
-		}
-	}
-}
-
-// getFlushDelay returns the time until the next multiple of interval. It skips one that is
-// very near, which is the one just served if the timer fired early by the venue clock.
-func getFlushDelay(now radio.VenueTime, interval time.Duration) time.Duration {
-	delay := interval - (time.Duration(now)%interval+interval)%interval
-	if delay < interval/8 {
-		delay += interval
-	}
-	return delay
 }

@@ -229,12 +229,3 @@ func TestEveryCopyGetsExactlyOneOutcome(t *testing.T) {
 		}
 	})
 }
-
-func TestGetFlushDelay(t *testing.T) {
-	const interval = 80 * time.Millisecond
-	for now, expected := range map[time.Duration]time.Duration{0: 80, 81: 79, 159: 81, -30: 30} {
-		if actual := getFlushDelay(radio.VenueTime(now*time.Millisecond), interval); actual != expected*time.Millisecond {
-			t.Errorf("delay at %d ms is %v, expected %d ms", now, actual, expected)
-		}
-	}
-}

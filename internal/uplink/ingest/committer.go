@@ -14,8 +14,8 @@ import (
 	"github.com/serinth-live/serinth/radio"
 )
 
-// maxGatherDelay is how long a new report waits for the batches of other gateways. Gateways flush at the same
-// venue time, so one commit can serve them all. It is only reached while a gateway is silent or late.
+// maxGatherDelay is how long a new report waits for the batches of other gateways. A group of gateways flushes at
+// one venue time, so one commit can serve it. A cluster with a single group only waits so long while a gateway is silent or late.
 const maxGatherDelay = 15 * time.Millisecond
 
 // maxWaitingCount bounds the batches that wait on one shard, including those of closed connections.
