@@ -23,6 +23,8 @@ const (
 	// reviewInterval is the longest that an acknowledgement waits to be written. It also bounds
 	// the effect of a missed change of status: a gateway sends nothing to a shard without a route.
 	reviewInterval = 250 * time.Millisecond
+	// maxAnswerGroupSize is about the number of gateways whose deferred acknowledgements are written at once. Raft's messages wait behind them.
+	maxAnswerGroupSize = 64
 )
 
 // Server accepts the gateways' batches on one aggregator.
@@ -55,23 +57,34 @@ func NewServer(env *platform.Environment, endpoint *transport.Endpoint, replicas
 
 // Run sends the gateways changes of leadership and deferred acknowledgements until ctx ends, and then returns nil.
 func (s *Server) Run(ctx context.Context) error {
-	ticker := time.NewTicker(reviewInterval)
-	defer ticker.Stop()
-	for {
+	timer := time.NewTimer(reviewInterval)
+	for turn := 0; ; {
 		changed := s.replicas.StatusChanged()
 		s.mutex.Lock()
 		s.updateRoutes()
-		for _, session := range s.sessions {
-			session.flushAnswers()
-		}
 		s.mutex.Unlock()
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-changed:
-		case <-ticker.C:
+		case <-timer.C:
+			turn++
+			timer.Reset(reviewInterval / time.Duration(s.flushAnswers(turn)))
 		}
 	}
+}
+
+// flushAnswers has the deferred acknowledgements of one group of gateways written, and returns the number of groups.
+func (s *Server) flushAnswers(turn int) (groupCount int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	groupCount = 1 + len(s.sessions)/(maxAnswerGroupSize+1)
+	for _, session := range s.sessions {
+		if session.gatewayIndex%groupCount == turn%groupCount {
+			session.flushAnswers()
+		}
+	}
+	return groupCount
 }
 
 // GetGatewayCount returns the number of connected gateways.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/serinth-live/serinth/internal/async"
 	"github.com/serinth-live/serinth/internal/config"
 	"github.com/serinth-live/serinth/internal/consensus"
 	"github.com/serinth-live/serinth/internal/control"
@@ -182,5 +183,22 @@ func TestNewLeaderIsAnnouncedEvenWithoutANotification(t *testing.T) {
 	f.status.Set(consensus.Status{Term: 2, IsLeader: true})
 	for !slices.Equal(gateway.routes.LedShards, []LedShard{{Shard: 0, Term: 2}}) {
 		gateway.receiveMessage()
+	}
+}
+
+func TestDeferredAnswersReachEveryGatewayInGroups(t *testing.T) {
+	server := &Server{sessions: map[config.Name]*session{}}
+	for index := range 640 {
+		server.sessions[config.NewName(config.RoleGateway, index)] = &session{gatewayIndex: index, hasWork: async.NewSignal(), answered: []*request{{}}}
+	}
+	for turn, groupCount := 0, 1; turn < groupCount; turn++ {
+		groupCount = server.flushAnswers(turn)
+		wokenCount := 0
+		for _, session := range server.sessions {
+			wokenCount += len(session.hasWork)
+		}
+		if expected := (turn + 1) * maxAnswerGroupSize; wokenCount != expected || groupCount != 10 {
+			t.Fatalf("%d writers are woken after turn %d of %d, expected %d and 10 turns", wokenCount, turn, groupCount, expected)
+		}
 	}
 }

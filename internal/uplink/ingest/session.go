@@ -27,8 +27,9 @@ var requestPool = sync.Pool{New: func() any { return new(request) }}
 
 // session is one gateway's connection. It has a writer of its own, so that a gateway that does not read delays no other.
 type session struct {
-	server *Server
-	conn   *transport.Conn
+	server       *Server
+	conn         *transport.Conn
+	gatewayIndex int
 	// usedCredit is the cost of the requests whose verdicts the writer has not taken. It bounds answered.
 	usedCredit  atomic.Int64
 	needsRoutes atomic.Bool
@@ -40,7 +41,7 @@ type session struct {
 
 func (s *Server) serveGateway(ctx context.Context, conn *transport.Conn, gateway config.Name) error {
 	conn.SetMaxMessageSize(maxMessageSize)
-	session := &session{server: s, conn: conn, hasWork: async.NewSignal()}
+	session := &session{server: s, conn: conn, gatewayIndex: gateway.Index(), hasWork: async.NewSignal()}
 	s.addSession(gateway, session)
 	defer s.removeSession(gateway, session)
 
