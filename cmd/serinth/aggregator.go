@@ -33,6 +33,7 @@ func init() {
 func newAggregatorCommand() *cobra.Command {
 	return newNodeCommand(config.RoleAggregator, "Run an aggregator: deduplication and totals", func(ctx context.Context, env *platform.Environment, _ *world.World) error {
 		// One thread handles about two million copies a second, and a second one adds a quarter to the cost of each.
+		// The aggregator adds threads when many gateways connect.
 		if os.Getenv("GOMAXPROCS") == "" {
 			runtime.GOMAXPROCS(1)
 		}

@@ -56,6 +56,10 @@ func runServices(ctx context.Context, env *platform.Environment, endpoint *trans
 	group.Go(func() error { return replicas.FollowShardMap(ctx, endpoint, follower.Changed) })
 	group.Go(func() error { return server.Run(ctx) })
 	group.Go(func() error {
+		addThreads(ctx, server.GetGatewayCount)
+		return nil
+	})
+	group.Go(func() error {
 		return follower.Run(ctx, func() control.Status { return getStatus(replicas, server) })
 	})
 	return nil

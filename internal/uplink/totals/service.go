@@ -22,7 +22,7 @@ func Serve(endpoint *transport.Endpoint, replicas replica.Shards) {
 		var calls errgroup.Group
 		calls.SetLimit(maxCallCount)
 		ctx, cancel := context.WithCancel(ctx)
-		// The calls of a stream read and encode one at a time. An aggregator has one thread, and Raft's
+		// The calls of a stream read and encode one at a time. An aggregator has few threads, and Raft's
 		// goroutines would wait behind every runnable call: after an election, that is all of them at once.
 		var workMutex sync.Mutex
 		var err error
