@@ -3,6 +3,7 @@ package consensus
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/serinth-live/serinth/internal/config"
 	"github.com/serinth-live/serinth/internal/consensus/core"
@@ -67,6 +68,9 @@ type Options struct {
 	// IsCommitDeferred lets followers apply an entry up to 40 ms after the leader, which saves a packet for each
 	// commit and follower. Read barriers are unaffected. Leave it off where followers act on entries at once.
 	IsCommitDeferred bool
+	// SchedulingDelay is how long other work may keep a healthy node from its messages. It extends
+	// the timeouts for a silent peer, and a leader that is slower than its followers by no more stays.
+	SchedulingDelay time.Duration
 }
 
 // Status is a replica's view of its group. Its slices must not be modified.

@@ -59,6 +59,7 @@ func Open(env *platform.Environment, endpoint *transport.Endpoint, options Optio
 	}
 	h.node = core.NewNode(core.Config{
 		ID: h.id, Seed: rand.Uint64(), CompactionSize: cmp.Or(options.CompactionSize, defaultCompactionSize), IsCommitDeferred: options.IsCommitDeferred,
+		SchedulingDelay: options.SchedulingDelay,
 	})
 	initial, groupOptions := map[GroupID]core.Membership{}, map[GroupID]GroupOptions{}
 	for _, group := range options.Groups {

@@ -278,6 +278,17 @@ func runChaos(seed uint64) (*chaos, error) {
 
 func TestRandomFaults(t *testing.T) { runSeeds(t, runChaos) }
 
+// Nodes that started before and after the cluster grew have different scheduling delays.
+func TestRandomFaultsWithSchedulingDelays(t *testing.T) {
+	runSeeds(t, func(seed uint64) (*chaos, error) {
+		c := newChaos(seed)
+		for _, n := range c.nodes[1:] {
+			n.schedulingDelay = drawValue(c.simulation, 0, 180*time.Millisecond, 180*time.Millisecond)
+		}
+		return c, catchViolation(func() { c.runFaults(); c.checkRecovery() })
+	})
+}
+
 // runSeeds also requires that the seeds produce each of expectedEvents.
 func runSeeds(t *testing.T, runSeed func(seed uint64) (*chaos, error), expectedEvents ...string) {
 	var mutex sync.Mutex

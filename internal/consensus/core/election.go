@@ -121,7 +121,7 @@ func (r *replica) tickElection() {
 	case r.role == raft.StateLeader:
 		r.tickLeader()
 	case r.leader != 0:
-		if tick-r.election.leaderHeardAt > leaseTicks+r.node.getRoundTripTicks() {
+		if tick-r.election.leaderHeardAt > leaseTicks+r.node.getSlackTicks() {
 			r.forgetLeader(electionTicks - leaseTicks - 1)
 		}
 	case r.isVoteUnsynced(): // The election that it belongs to has not had its chance yet.
@@ -192,10 +192,12 @@ func (r *replica) hasLostQuorum() bool {
 	return !isQuorumHeard && r.node.tick-r.election.electedAt > timeout
 }
 
-// getRoundTripTicks extends timeouts while even this node's best link is slow, as on an overloaded machine.
-func (n *Node) getRoundTripTicks() int { return 3 * convertToTicks(n.health.roundTrip) }
+// getSlackTicks extends timeouts by the scheduling delay, and while even this node's best link is slow, as on an overloaded machine.
+func (n *Node) getSlackTicks() int {
+	return convertToTicks(n.config.SchedulingDelay) + 3*convertToTicks(n.health.roundTrip)
+}
 
-func (n *Node) getResponseTicks() int { return quorumTicks + n.getRoundTripTicks() }
+func (n *Node) getResponseTicks() int { return quorumTicks + n.getSlackTicks() }
 
 // isResponsive reports whether a leader has recently heard from the member id.
 func (r *replica) isResponsive(id NodeID) bool {

@@ -135,7 +135,7 @@ func (n *Node) getPeerDelay(id NodeID) (time.Duration, bool) {
 // isSlowerThan compares delays, so that a cluster that is slow throughout keeps its leaders.
 func (n *Node) isSlowerThan(id NodeID) bool {
 	delay, isKnown := n.getPeerDelay(id)
-	return isKnown && n.health.delay > 2*delay+slowMargin
+	return isKnown && n.health.delay > 2*delay+slowMargin+n.config.SchedulingDelay
 }
 
 // isSlowerThanQuorum reports whether the group could commit much faster without this node.

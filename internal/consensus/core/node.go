@@ -16,6 +16,8 @@ type Config struct {
 	CompactionSize int
 	// IsCommitDeferred lets followers learn of a commit up to a heartbeat interval late.
 	IsCommitDeferred bool
+	// SchedulingDelay is added to the timeouts for a silent peer, and to the margin beyond which a node is slow.
+	SchedulingDelay time.Duration
 }
 
 // GroupConfig configures one replica.

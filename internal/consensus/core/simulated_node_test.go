@@ -19,9 +19,9 @@ type simulatedNode struct {
 	disk    *memoryfs.FS
 	backups []*memoryfs.FS
 	// hasLostData is set from the loss of the disk until the node has caught up.
-	hasLostData            bool
-	syncTime               time.Duration
-	pausedUntil, fullUntil time.Duration
+	hasLostData               bool
+	syncTime, schedulingDelay time.Duration
+	pausedUntil, fullUntil    time.Duration
 }
 
 // process is one start of a node. It is the simulation's counterpart of the host.
@@ -43,7 +43,9 @@ func (n *simulatedNode) startProcess() {
 	if err != nil || len(contents.Damage) > 0 && !n.hasLostData {
 		panic(fmt.Sprintf("open store of node %d: error %v, damage %v", n.id, err, contents.Damage))
 	}
-	p := &process{node: n, store: store, core: core.NewNode(core.Config{ID: n.id, Seed: n.random.Uint64(), CompactionSize: n.compactionSize, IsCommitDeferred: n.isCommitDeferred})}
+	p := &process{node: n, store: store, core: core.NewNode(core.Config{
+		ID: n.id, Seed: n.random.Uint64(), CompactionSize: n.compactionSize, IsCommitDeferred: n.isCommitDeferred, SchedulingDelay: n.schedulingDelay,
+	})}
 	n.process = p
 	n.counts["starts"]++
 	for _, group := range n.groups {

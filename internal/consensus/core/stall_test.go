@@ -50,3 +50,28 @@ func TestUnansweredProbeIsRepeatedWithoutEntries(t *testing.T) {
 		}
 	})
 }
+
+func TestLeaderStaysThroughItsSchedulingDelay(t *testing.T) {
+	for delay, isElectionExpected := range map[time.Duration]bool{0: true, 180 * time.Millisecond: false} {
+		runScript(t, func() {
+			s := startSteadyCluster(1, 1)
+			for _, n := range s.nodes[1:] {
+				n.schedulingDelay = delay
+				n.stopProcess(false)
+				n.startProcess()
+			}
+			s.runUntil("the preferred leader leads", 5*time.Second, s.hasPreferredLeaders)
+			s.measureLongestStall(time.Second)
+			leader, term := s.findLeader(0), s.history[0].term
+			for range 20 { // Other work occupies the leader for most of the time.
+				leader.pausedUntil = s.now + 170*time.Millisecond
+				s.runFor(200 * time.Millisecond)
+			}
+			if hasElected := s.history[0].term != term; hasElected != isElectionExpected {
+				t.Errorf("with a scheduling delay of %v, the term went from %d to %d", delay, term, s.history[0].term)
+			}
+			leader.pausedUntil = s.now + time.Minute
+			s.waitForCommit(0, 300*time.Millisecond+delay)
+		})
+	}
+}

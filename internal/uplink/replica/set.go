@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/serinth-live/serinth/internal/config"
 	"github.com/serinth-live/serinth/internal/consensus"
@@ -36,6 +37,7 @@ func Open(env *platform.Environment, endpoint *transport.Endpoint, getView func(
 	options := consensus.Options{
 		NewStateMachine:  s.createReplica,
 		IsCommitDeferred: true,
+		SchedulingDelay:  getSchedulingDelay(len(view.Aggregators)),
 		ResolvePeer:      func(name config.Name) (config.Member, bool) { return getView().GetMember(name) },
 	}
 	for shard, replicas := range view.Shards {
@@ -103,4 +105,10 @@ func (s *Set) GetReplicas() (replicas []*Replica) {
 		}
 	}
 	return replicas
+}
+
+// getSchedulingDelay grows from zero for three aggregators to 180 ms for twelve, as the number of gateways does. A leader that is
+// merely busy keeps its shard, because a move makes every gateway resend, and takes the delay to the successor. See journal/election-storms.md.
+func getSchedulingDelay(aggregatorCount int) time.Duration {
+	return time.Duration(min(max(aggregatorCount-3, 0), 9)) * 20 * time.Millisecond
 }
