@@ -121,7 +121,8 @@ func (p *process) runSteps(ctx context.Context) error {
 		if schedule.ShowStart == world.Never {
 			isReady = p.areGatewaysConnected() && p.simulation.population.countUnsynchronized() == 0
 		}
-		p.World.ReportStatus(world.Status{IsReady: isReady, IsDrained: phase >= world.PhaseDrain && p.region != nil && p.region.IsDrained()})
+		isSilent := phase >= world.PhaseDrain
+		p.World.ReportStatus(world.Status{IsReady: isReady, IsSilent: isSilent, IsDrained: isSilent && p.region != nil && p.region.IsDrained()})
 	}
 }
 

@@ -42,7 +42,8 @@ func (m *Machine) scheduleFinish(ctx context.Context) error {
 }
 
 // waitForDrain returns when the totals are constant and every copy has an outcome. The copies of a killed
-// gateway never get one, so it also returns after a longer quiet period in which no gateway holds a copy.
+// gateway never get one, so it also returns after a longer quiet period in which no gateway holds a copy
+// and no crowd has reports left to send.
 func (m *Machine) waitForDrain(ctx context.Context) error {
 	var lastCount uint64
 	lastChange, quietDuration := time.Now(), time.Duration(quietLeadCount*m.getPhaseLead())
@@ -59,7 +60,8 @@ func (m *Machine) waitForDrain(ctx context.Context) error {
 		if len(m.listMachines(func(status world.Status, isConnected bool) bool { return isConnected && !status.IsDrained })) == 0 {
 			return true
 		}
-		if cluster, err := m.API.GetCluster(ctx); err != nil || slices.ContainsFunc(cluster.Nodes, hasQueuedCopies) {
+		isCrowdLate := len(m.listMachines(func(status world.Status, isConnected bool) bool { return isConnected && !status.IsSilent })) > 0
+		if cluster, err := m.API.GetCluster(ctx); err != nil || isCrowdLate || slices.ContainsFunc(cluster.Nodes, hasQueuedCopies) {
 			lastChange = time.Now()
 		}
 		return time.Since(lastChange) >= quietDuration

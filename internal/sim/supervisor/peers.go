@@ -27,7 +27,7 @@ func (m *Machine) getHostName(index int) string {
 // getLocalStatus combines the statuses of this machine's crowds.
 func (m *Machine) getLocalStatus() world.Status {
 	m.mutex.Lock()
-	status := world.Status{IsReady: true, IsDrained: true, IsFinished: m.isFinished, Failure: m.failure}
+	status := world.Status{IsReady: true, IsSilent: true, IsDrained: true, IsFinished: m.isFinished, Failure: m.failure}
 	m.mutex.Unlock()
 	if state := m.World.GetState(); state.ShowStart == world.Never {
 		status.ClockError = state.Reference.Error
@@ -36,6 +36,7 @@ func (m *Machine) getLocalStatus() world.Status {
 		if n.Name.Role() == config.RoleCrowd {
 			crowd, _ := m.server.GetStatus(string(n.Name))
 			status.IsReady = status.IsReady && crowd.IsReady
+			status.IsSilent = status.IsSilent && crowd.IsSilent
 			status.IsDrained = status.IsDrained && crowd.IsDrained
 		}
 	}

@@ -120,6 +120,8 @@ func (s *State) IsFaulty(name config.Name, at int64) bool {
 type Status struct {
 	// IsReady is set when a crowd's gateways are linked and its reachable bands play frames.
 	IsReady bool
+	// IsSilent is set when a crowd has simulated the whole show. On an overloaded machine that is long after its end.
+	IsSilent bool
 	// IsDrained is set, after the show, when every report copy has an outcome.
 	IsDrained bool
 	// IsFinished is set when a machine has written all its results.
