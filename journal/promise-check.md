@@ -211,3 +211,49 @@ These are all since b1969ee, and those in `internal/consensus` and the recovery 
 
 The runs on one machine had eight cores, at a load average of 20 to 75. This check did not repeat the simulator's checker on 12 machines, so it leaves the 96.7% of the second check unexplained.
 Nor did it repeat the capped outage at 4b08d07. The overlapping faults had also passed once in two runs before any fix, so one pass is weak evidence by itself; the fix's tests and its author's runs are the rest.
+
+## The fourth check, at 1215f2d
+
+A fourth model that wrote none of the product read every change since 13a89db, and repeated the audit. Most of those changes act only beyond three aggregators or 64 gateways,
+so most runs used larger clusters. It found no wrong answer, no lost report and no broken promise.
+
+### Changes to checks and fault tests
+
+| Change | Verdict |
+|---|---|
+| `TestSilentLeaderIsLeftWhenItsSuccessorAnnounces` and `TestFreshCopiesPrecedeALimitedBacklog` read the outboxes after the routes, without a flush | As strict: the same batches are expected, and now at once. The first still fails if a lower term wins |
+| `TestGetFlushDelay` became `TestGetDelay`; the test of a disconnected client moved | Stricter: the same cases and more |
+| The consensus simulation gained seeds with mixed scheduling delays | Stricter. The earlier seeds keep their draws and limits |
+
+I made 15 mutations of the changed code, and the tests of the affected packages caught 12. The code is right in the other three places, but those tests would not notice a regression:
+
+| Surviving mutation | Its effect, by my reading |
+|---|---|
+| `ingest.Server.Run` never advances `turn` | With over 64 gateways, only one group gets its deferred acknowledgements on time. The others take the connection for stalled after 2 s |
+| `serveGateway` does not set `gatewayIndex` | All acknowledgements are written at once again |
+| `handleMessage` does not wake the writers after new routes | The resend waits for the next flush |
+
+### What `bench failover` does not show
+
+These runs had six aggregators, 90 gateways and 200,000 copies a second, once each.
+
+| Limit | Evidence |
+|---|---|
+| The lag is that of band queries. Reads of the totals are only load | With 5 s added to every `ReadTotals`, the worst lag was 128 ms, against 123. A flush interval of 1 s did show, as 1,044 ms |
+| `exact` misses a lost copy while another copy of its report is counted, and flushing in groups makes that likely | A gateway that acknowledged and discarded copies without a leader or credit was exact through seven kills. With `--simultaneous-flushes` it had 307 mismatches |
+| It only kills, which closes the connections, so no failover waits for the longer timeouts | By reading. The simulator's run below covers pauses and partitions |
+
+### Runs
+
+| Cluster | Runs | Result |
+|---|---|---|
+| 3 hub machines, 6 gateways | single 91; overlap 92; hubs 93; aggregators 94 | No violation in 103,512 operations and 305 node faults |
+| 6 hub machines, 90 gateways | single 103; overlap 105; aggregators 107 | No violation in 132,905 operations and 235 node faults |
+| The same, with the race detector | overlap 114 | No violation in 32,700 operations and 41 node faults, and no data race |
+| 12 hub machines, 170 gateways | single 110; overlap 112 | No violation in 163,919 operations and 233 node faults |
+| 12 hub machines, 170 gateways, 16,000 bands | The simulator's checker under eleven single faults, at 210,000 copies a second | No violation. Every report was counted and every frame on time. Lag 470 ms at p99 and 968 ms at worst |
+| The consensus simulation with scheduling delays | 3,000 new seeds | Passed |
+
+The audit's venue had 504 bands that report ten times a second. The eleven faults included a pause, a power loss, both kinds of partition, and a disk and two links chosen to be slow
+but near the wider margin, within which a leader now stays: syncs of 200 ms, 95 ms each way, and 60 ms with 10% loss.
+All runs were on 6 or 14 cores of one machine, so this check says nothing about real networks or a million bands.
