@@ -70,6 +70,15 @@ func TestReportsCountOnceThroughRestartsAndReplays(t *testing.T) {
 	}
 }
 
+func TestNewLeaderGetsCopiesWithoutWaitingForTheNextFlush(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1)
+	gateway := f.newGateway(f.NewEnvironment("gateway/0"), 24*time.Hour)
+	gateway.Add(f.encodeRound(10, 1))
+	f.startWorker(gateway.Run)
+	f.waitUntilDrained(gateway)
+}
+
 func TestNothingIsAcknowledgedOrReadWithoutAQuorum(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 3)

@@ -63,10 +63,14 @@ func (f *fixture) startGateway(index int) *forward.Forwarder {
 }
 
 func (f *fixture) startGatewayIn(env *platform.Environment) *forward.Forwarder {
-	endpoint, _ := transporttest.StartEndpoint(f.t, env)
-	forwarder := forward.New(env, endpoint, control.NewFollower(env, endpoint), forward.Options{FlushInterval: 10 * time.Millisecond})
+	forwarder := f.newGateway(env, 10*time.Millisecond)
 	f.startWorker(forwarder.Run)
 	return forwarder
+}
+
+func (f *fixture) newGateway(env *platform.Environment, flushInterval time.Duration) *forward.Forwarder {
+	endpoint, _ := transporttest.StartEndpoint(f.t, env)
+	return forward.New(env, endpoint, control.NewFollower(env, endpoint), forward.Options{FlushInterval: flushInterval})
 }
 
 // encodeRound returns one report from each of bands 1 to bandCount. Band n has shaken n times in each round.

@@ -28,7 +28,7 @@ type Options struct {
 	GetVenueTime func() radio.VenueTime
 	// FlushInterval defaults to 50 ms for three aggregators, rising to 200 ms for twelve.
 	FlushInterval time.Duration
-	// IsFlushSimultaneous puts all gateways in one group. At a festival that saves a quarter of the aggregators' CPU time. It is off because
+	// IsFlushSimultaneous puts all gateways in one group. At a festival that saves a fifth of the aggregators' CPU time. It is off because
 	// the bursts delay Raft and lengthen the lag; turn it on to measure that on other hardware. See journal/election-storms.md.
 	IsFlushSimultaneous bool
 }

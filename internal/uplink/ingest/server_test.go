@@ -202,3 +202,18 @@ func TestDeferredAnswersReachEveryGatewayInGroups(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryGroupOfGatewaysGetsItsDeferredAnswers(t *testing.T) {
+	f := newFixture(t, true)
+	var gateways []*testGateway
+	for index := range maxAnswerGroupSize + 2 {
+		gateways = append(gateways, f.connectGateway(index))
+	}
+	for _, gateway := range gateways {
+		gateway.sendCopies(1, 7, 1)
+	}
+	f.commitEntry()
+	for _, gateway := range gateways {
+		gateway.expectAnswer(1, dedup.VerdictAcknowledged)
+	}
+}
