@@ -36,7 +36,7 @@ func TestBenchFailoverIsExactThroughKills(t *testing.T) {
 	}
 	var result bench.FailoverResult
 	run := runBench("--aggregators 4 --gateways 12 --bands 5000 --rate 20000 --duration 4s --kills 2")
-	if err := json.Unmarshal([]byte(run.Stdout), &result); err != nil || run.ExitCode != 0 || !result.Exact || result.Terms < 2 || result.LagMaxMs <= 0 {
+	if err := json.Unmarshal([]byte(run.Stdout), &result); err != nil || run.ExitCode != 0 || !result.Exact || result.Kills < 1 || result.Terms < 2 || result.LagMaxMs <= 0 || result.TotalsReadMaxMs <= 0 {
 		t.Errorf("two kills gave %+v", run)
 	}
 	for arguments, message := range map[string]string{"--kills 31": "--kills is 31", "--rate 0": "--rate is 0", "--aggregators 2": "aggregator count is 2", "--gateways 9": "gateway count is 9"} {

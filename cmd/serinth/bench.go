@@ -110,7 +110,7 @@ func newBenchFailoverCommand() *cobra.Command {
 		}
 		result, err := bench.RunFailover(cmd.Context(), options, killCount)
 		return result, fmt.Sprintf("lag            %d ms median, %d ms at p99, %d ms at worst\nkills          %d\nRaft terms     %d\nresent copies  %d\n"+
-			"load delayed   %d ms at worst\nexact          %t\n",
-			result.LagP50Ms, result.LagP99Ms, result.LagMaxMs, result.Kills, result.Terms, result.Resent, result.GeneratorDelayMaxMs, result.Exact), err
+			"totals read    %d ms at worst\nload delayed   %d ms at worst\nexact          %t\n",
+			result.LagP50Ms, result.LagP99Ms, result.LagMaxMs, result.Kills, result.Terms, result.Resent, result.TotalsReadMaxMs, result.GeneratorDelayMaxMs, result.Exact), err
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -26,14 +27,17 @@ const (
 // FailoverResult is the measurement of one run with kills.
 type FailoverResult struct {
 	Verification
+	// Kills is lower than requested if recoveries outlasted their part of the run.
 	Kills int `json:"kills"`
 	// Terms is the number of Raft terms that the shards began under load. A kill needs eight: two shards leave and return,
 	// and four more leaders start a term when their follower comes back without its log.
 	Terms uint64 `json:"terms"`
-	// A lag runs from a report's arrival at the gateways to the end of the first read that shows it.
+	// A lag runs from a report's arrival at the gateways to the end of the first read of its band that shows it.
 	LagP50Ms int64 `json:"lag_p50_ms"`
 	LagP99Ms int64 `json:"lag_p99_ms"`
 	LagMaxMs int64 `json:"lag_max_ms"`
+	// TotalsReadMaxMs is the longest that a hub went without a successful read of the totals, beyond its pause between reads.
+	TotalsReadMaxMs int64 `json:"totals_read_max_ms"`
 	// GeneratorDelayMaxMs is how far the load fell behind its schedule. Seconds mean that this machine cannot offer the rate.
 	GeneratorDelayMaxMs int64 `json:"generator_delay_max_ms"`
 }
@@ -52,7 +56,8 @@ func (r *run) measureFailover(ctx context.Context, killCount int) (result Failov
 			tracker.addSample(lagSample{band.id, uint64(band.reports), time.Now()})
 		}
 	}
-	defer r.startReaders(ctx, &tracker)()
+	stopReaders := r.startReaders(ctx, &tracker)
+	defer stopReaders()
 	termsBefore, err := r.sumTerms(ctx)
 	if err != nil {
 		return result, err
@@ -63,7 +68,10 @@ func (r *run) measureFailover(ctx context.Context, killCount int) (result Failov
 		generatorDelay, err = offerRate(loadCtx, r.crowd, r.gateways, r.options.Duration, r.options.Rate)
 		return err
 	})
-	load.Go(func() error { return r.killAggregators(ctx, killCount) })
+	load.Go(func() (err error) {
+		killCount, err = r.killAggregators(ctx, killCount)
+		return err
+	})
 	if err := load.Wait(); err != nil {
 		return result, cmp.Or(context.Cause(ctx), err)
 	}
@@ -81,49 +89,58 @@ func (r *run) measureFailover(ctx context.Context, killCount int) (result Failov
 	result = FailoverResult{
 		Kills: killCount, Terms: termsAfter - termsBefore, LagP50Ms: tracker.getQuantile(0.5, now).Milliseconds(),
 		LagP99Ms: tracker.getQuantile(0.99, now).Milliseconds(), LagMaxMs: tracker.getQuantile(1, now).Milliseconds(),
-		GeneratorDelayMaxMs: generatorDelay.Milliseconds(),
+		TotalsReadMaxMs: stopReaders().Milliseconds(), GeneratorDelayMaxMs: generatorDelay.Milliseconds(),
 	}
 	result.Verification, err = r.verifyTotals(ctx)
 	return result, err
 }
 
 // startReaders polls the samples, and the totals from one hub for each aggregator, until stop is called.
-func (r *run) startReaders(ctx context.Context, tracker *lagTracker) (stop func()) {
+// stop returns the longest wait for the totals.
+func (r *run) startReaders(ctx context.Context, tracker *lagTracker) (stop func() time.Duration) {
 	ctx, cancel := context.WithCancel(ctx)
 	var readers sync.WaitGroup
 	readers.Go(func() { tracker.pollBands(ctx, r.client) })
-	for range r.options.AggregatorCount {
+	maxWaits := make([]time.Duration, r.options.AggregatorCount)
+	for index := range maxWaits {
 		client := totals.NewClient(r.hubEndpoint, r.views.GetView)
 		readers.Go(func() {
-			for async.Sleep(ctx, totalsReadInterval) == nil {
-				_, _ = client.ReadTotals(ctx, 0) // These reads are load. The tracker's reads measure availability.
+			for answeredAt := time.Now(); async.Sleep(ctx, totalsReadInterval) == nil; {
+				_, err := client.ReadTotals(ctx, 0)
+				if maxWaits[index] = max(maxWaits[index], time.Since(answeredAt)-totalsReadInterval); err == nil {
+					answeredAt = time.Now()
+				}
 			}
 		})
 	}
-	return func() { cancel(); readers.Wait() }
+	return func() time.Duration {
+		cancel()
+		readers.Wait()
+		return slices.Max(maxWaits)
+	}
 }
 
 // killAggregators restarts each killed aggregator with an empty disk. It waits for all replicas before
 // the next kill, since a shard that loses two of its three disks needs an operator.
-func (r *run) killAggregators(ctx context.Context, killCount int) error {
+func (r *run) killAggregators(ctx context.Context, killCount int) (doneCount int, err error) {
 	start := time.Now()
-	for killIndex := range killCount {
-		period, member := r.options.Duration/time.Duration(killCount), r.cluster.Aggregators[killIndex%r.options.AggregatorCount]
-		if err := async.Sleep(ctx, time.Until(start.Add(time.Duration(killIndex)*period+period/4))); err != nil {
-			return err
+	for ; doneCount < killCount && time.Since(start) < r.options.Duration; doneCount++ {
+		period, member := r.options.Duration/time.Duration(killCount), r.cluster.Aggregators[doneCount%r.options.AggregatorCount]
+		if err := async.Sleep(ctx, time.Until(start.Add(time.Duration(doneCount)*period+period/4))); err != nil {
+			return doneCount, err
 		}
 		r.cluster.running[member.Name.Index()].kill()
 		if err := async.Sleep(ctx, period/4); err != nil {
-			return err
+			return doneCount, err
 		}
 		if err := r.cluster.startAggregator(ctx, member, false); err != nil {
-			return err
+			return doneCount, err
 		}
 		if _, err := r.sumTerms(ctx); err != nil {
-			return err
+			return doneCount, err
 		}
 	}
-	return nil
+	return doneCount, nil
 }
 
 // sumTerms waits until every replica has recovered, and returns the sum of the shards' terms.
