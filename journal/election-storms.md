@@ -60,7 +60,77 @@ resend at once, and the burst made the successor slow in turn. The start, the ki
 The third version followed from that: 640 batches keep the thread busy for 40 to 125 ms of every flush, which is above the 30 ms margin. Its one run was worse, and broke the promise before any kill, on the shards of
 three neighbouring machines whose hosts withheld up to two of their four cores. I could not separate the two effects, so I did not keep it.
 
+That left the fix unproven: 108 elections, and 1.38 s against the festival's goal of 1 s. I had counted 44 elections as needed, but it is 64.
+A return with an empty disk also makes four leaders start a new term.
+
+## Reproducing it on one machine
+
+I had believed that the storm needed hundreds of machines. It needs only 640 connections to each aggregator, and too little processor time. `serinth bench failover` runs the real forwarders in one process
+against twelve real aggregators, at the festival's peak of 7 million copies a second, and `tools/stall` pauses the aggregators for a share of the time, in bursts of 15 ms on average.
+A run takes 35 s and a quarter of a core-hour, where one on 460 machines took about thirty core-hours.
+
+Without pauses it showed nothing: 435 ms. With shares of 0.65, 0.4, 0.3 and 0.1, **the version that I had called fixed lagged 18 s**. So the good run on 460 machines had proved little.
+Nor did the benchmark separate it from the version of step 16: 2.8 s against 1.5 s at shares of 0.5, 0.5 and 0.3, one run each.
+
+The benchmark misled me once. At 14 million copies a second it showed a lag of 100 s, and I began to look for a collapse in the aggregators, which were at a third of a core. Its one generator had fallen behind and
+put all overdue reports into the next arrival. It now has one generator for each 40 gateways, a fixed step, and reports its own delay. All figures below are from that version.
+
+### Causes
+
+| Cause | Change |
+|---|---|
+| A new leader of any shard made every gateway flush **all** shards, urgently: 7,680 batches and as many answers for each election, on the nodes whose delay causes elections. | Only the moved shard is flushed |
+| 640 batches arrive at once, and Go's scheduler has no priorities, so Raft's messages wait behind all of them | Ten groups of gateways flush in turn |
+| The deferred acknowledgements were 640 writes in a row, a fifth of the processor time, and again at every change of status | They go to 64 gateways at a time |
+| One thread needs 0.3 core at the peak and more after a kill. With 70% withheld, that is all there is, on a machine of four cores | A thread for every 80 gateways, up to four |
+| A leader that was only busy handed over, and got its shard back two seconds later | Up to 180 ms of scheduling delay, the variant that I had rejected above |
+
+### Each change by itself
+
+Three kills in 30 s need 24 terms. Shares of 0.7, 0.5, 0.4 and 0.2, on 20 cores of a machine that was also running a soak; three rounds, in turn.
+
+| Variant | Terms | Worst lag, s |
+|---|---|---|
+| None | 148, 105, 96 | 23.3, 18.3, 7.5 |
+| Only moved shards | 106, 82, 87 | 8.8, 3.5, 3.6 |
+| Flushes in groups | 118, 108, 130 | 23.5, 11.3, 18.9 |
+| Acknowledgements in groups | 147, 124, 76 | 21.2, 9.1, 2.7 |
+| Four threads | 37, 25, 25 | 1.1, 1.0, 0.8 |
+| Scheduling delay | 53, 54, 39 | 17.6, 14.8, 6.9 |
+| **All five** | 23, 22, 24 | 0.8, 0.5, 0.7 |
+
+Threads are most of it, so the first cause was capacity. The single thread had been chosen to save a tenth of a core in the arena. Neither kind of group shows a gain by itself. The scheduling delay halves the terms and leaves
+the lag, which is why its one run on starved machines had looked like a failure.
+
+But pausing a process is kind to threads, which find idle cores when it resumes. With each aggregator confined to one core (`-pin`, shares of 0.6, 0.4, 0.3 and 0.1), the other four changes lagged 4.0 s in 50 terms.
+With the scheduling delay it was 0.65, 1.4 and 1.0 s. The delay's cost is a slower failover from a paused leader: 510 ms of lag against 345, one run each.
+
+Flushing in groups still pays once the rest is in place. On an idle machine, alternately:
+
+| Flushes | Lag at the median, ms | Worst lag, ms | The same, confined to one core | Aggregators at 3.5 million copies a second, cores |
+|---|---|---|---|---|
+| Simultaneous (`--simultaneous-flushes`) | 251, 249, 228 | 1,897, 784, 604 | 810, 675, 635 | 3.4, 3.5, 3.4 |
+| **In groups** | 141, 148, 135 | 426, 507, 532 | 725, 486, 568 | 4.1, 4.6, 4.2 |
+
+The 1,897 came with a generator that was 667 ms late. I had not expected the median to fall. In the benchmark a report's ten gateways are in ten groups, so its first copy leaves after 10 ms on average, not 100.
+Groups should also spare a real network the burst, which loopback cannot show. I have no figure for the acknowledgements' groups with the rest in place.
+
+### Result and cost
+
+[sizing.md](../docs/sizing.md#failover-at-a-million-bands) has the current figures. Against the version before, five alternating runs on an idle machine of 32 cores:
+
+| Worst lag, ms | Before | After |
+|---|---|---|
+| No pauses | 678, 413, 414, 447, 522 | 159, 156, 181, 197, 166 |
+| Shares of 0.7, 0.5, 0.4, 0.2 | 2,468, 1,463, 1,506, 1,885, 2,251 | 523, 486, 512, 474, 447 |
+| Confined to one core | 1,072, 1,006, 3,271, 939, 889 | 637, 530, 831, 757, 500 |
+| Aggregators at 3.5 million copies a second, cores | 2.3, 2.1, 2.2, 2.1, 2.1 | 4.0, 3.9, 4.0, 4.0, 3.9 |
+
+The price is 85% more processor time in a festival's aggregators, which is 0.15 core on each machine. The arena keeps one thread, one group and its timeouts. Under shares of 0.7, 0.5 and 0.4 it lagged 407 and 371 ms before,
+and 343 and 341 after. A quarter festival lagged 521 and 559 before, and 299 and 415 after.
+
+I did not build a backoff before a shard returns, since the terms are now about those that the kills need. Nor a gate that gives Raft priority over the gateways' goroutines: most of their time is in reading and decrypting, before a gate could stop them.
+
 ## What remains
 
-108 elections are still over twice the 44 that are needed, and 1.38 s is above the festival's goal of 1 s. At twice the report rate, a hub machine of four shared cores is 70 to 80% busy, a fifth of that in the tunnel, and has no slack for a host that takes a core away.
-The next things to try, alternately and at least three times each on more than 256 machines: the longer timeouts again, a second thread for large clusters, a backoff before a shard returns to a leader that has just given it up, and gateways that spread their resends.
+This version has not run with a million bands on separate machines. The benchmark has the festival's rate, connections and state, but loopback for a network, and no hub beside each aggregator.

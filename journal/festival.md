@@ -22,6 +22,10 @@ their own cores. "Steal" is the share of time for which the host withheld a core
 | 15. The same, at 5d667d6, on other machines | the same sizes | 1,000,000 | yes | 0 | 99.962 | **55.6** | 527 |
 | 16. `festival.yaml`, at 39b1f33 | 13 of 4 cores, 987 of 1 | 1,000,000 | yes | **73** | 100.0000 | **97.5** | **4,396** |
 | 17. `festival.yaml`, at 4b08d07 | 13 of 4 cores, 447 of 1 | 1,000,000 | yes | 0 | 99.986 | **54.6** | 856 |
+| 18. The festival's first 100 s, with 640 gateways, at 1215f2d | 1 of 32 cores | 320,000 | yes | 0 | 100.0000 | 99.99 | 711 |
+| 19. The same for 5 minutes | 1 of 32 cores | 320,000 | **no** | **117** | **99.7** | **0** | **11,158** |
+| 20. `festival.yaml` with 205 gateways, at 7193a46 | 12 of 2 cores, 28 of 3 | 320,000 | yes | 0 | 99.999 | **96.7** | 602 |
+| 21. `festival.yaml` with 640 gateways, at the final version | 1 of 32 cores | 200,000 | yes | 0 | 100.0000 | 99.99 | **1,164** |
 
 Steps 12 and 13 belonged first, but that machine was fully occupied until the end. Step 13 used 20 of its 32 cores, so a million bands would not fit.
 
@@ -83,10 +87,23 @@ stall of 102 ms with 110 ms of steal. That confirms the explanation of step 11. 
 **Step 17** is the largest cluster that I could still run. Crowds and gateways shared single cores, which is why the picture is so much worse than in step 16. I had replaced five hub machines with high steal first.
 It shows that the fixed version can pass the kill, not that it always does: the unfixed one passed in step 11.
 
+**Step 19: a false loss.** Step 18 had used 89% of the machine, and step 19 saturated it. The crowds sent only 84% of their reports and ended over half a minute late, so the run was invalid, and its lags, which the crowds measure, say little.
+But it also showed 52 `exactly_once` violations, with sections below their acknowledged counts, and 30 of `drop_accounting`. I started the hubs and aggregators again on that run's disks, and all 868 sections equalled the ledger.
+The coordinator had taken three quiet seconds for the end of the drain, and read the final totals while late crowds still had reports to send. It now waits until every crowd has simulated the whole show.
+
+**Step 20** is the largest run of the final version that I could afford on separate machines. I chose no hosts and replaced none. It had 39 elections, of which the start and the kill need 32, and hubs and aggregators used 2.9 and 2.7 cores.
+Six seconds had a section under 99%. The two worst each lost one frame of one crowd, on a machine whose host withheld 0.47 core; only one of them has a recorded stall. The other four lost at most 1,200 seat-frames each.
+One of those was the cue two seconds after the kill, and I did not trace the rest. 2,196 packets were missing at gateways, the largest group at a cue.
+
+**Step 21** kept all 640 gateways with fewer bands, so that the machine was 86% busy. The killed processes took 650 ms to exit, and the two shards had successors after 540 and 650 ms, with no further election.
+Reports of that second lagged 1.16 s; no other second was above 0.9 s.
 ## CPU for each band
 
 Step 11 used 10.1 cores for hubs and aggregators, with its peak and its faults: 0.63 for each 62,000 bands. `arena.yaml` used 0.76 / 0.74 / 0.84 on one machine, and 40 s of `noise` alone 0.64 / 0.57 / 0.88.
 The worst ratio is 1.1, against a limit of 1.5. The machines differ, and the tunnel's cost is outside both figures.
+
+The threads and groups that ended the election storms cost the aggregators 85% more in the benchmark. Adding that to step 11 gives 13.2 cores, or 0.82 for each 62,000 bands, against the arena's 0.61 to 0.70: a ratio of 1.2 to 1.35, by calculation.
+Step 20 measured 1.09, a ratio of 1.6 to 1.8, but it spread a third of the crowd over all twelve hub machines.
 
 ## The soak
 
@@ -103,9 +120,10 @@ That first soak predated the aggregator's `GOGC` of 50 by two minutes, which I t
 |---|---|---|
 | 60 minutes, 0be4bf2 | 81, 83, 91, 90, 94, 89 | 69, 71, 74, 73, 73, 71 |
 | 60 minutes, d891d5a | 81, 84, 91, 87, 97, 91 | 69, 72, 77, 77, 75, 76 |
+| 60 minutes, 1215f2d | 81, 84, 94, 87, 97, 90 | 68, 72, 74, 76, 75, 75 |
 | 14 minutes, 0be4bf2 | 75, 86, 88, 90, 94, 88 | 65, 71, 75, 72, 72, 74 |
 | The same without band reboots | 77, 88, 89, 86, 86, 87 | 67, 71, 75, 73, 73, 71 |
 
 An aggregator's mean live heap went from 35.0 to 38.0 MiB between the first and the last ten minutes of the first run, and 2.4 of those 3.0 were the windows of earlier boots. In the second it went from 32.4 to 40.3, with 3.4 for the boots;
 I did not attribute the rest, which is within the log's cycle of 16 MiB. Goroutine counts did not grow. The hubs' peaks were 18 MiB of live heap in the simulator's own partition buffers, and the garbage that came with it.
-The run without reboots had one torn frame (97.0%), under a load average of 100. The reads and election changes of 4b08d07 came after these soaks.
+The run without reboots had one torn frame (97.0%), under a load average of 100. The soak of 1215f2d, the final code of the nodes, repeated the second almost to the MiB, so its ups and downs follow the scenario's restarts.

@@ -28,5 +28,5 @@ Other changes came between those runs, so that is not this one's gain alone.
 
 ## Aligned flushes
 
-All gateways flush at the same venue time, and a leader proposes when it has one batch from each for every shard that it leads, or after 15 ms.
+A large cluster later needed its gateways in groups ([election-storms.md](election-storms.md)). With three aggregators, all gateways flush at the same venue time, and a leader proposes when it has one batch from each for every shard that it leads, or after 15 ms.
 Counted at the arena's rate, that gives one entry for each shard and interval (130 entries for 5,200 batches on two shards), and 2.3 syncs for each node.

@@ -257,3 +257,14 @@ These runs had six aggregators, 90 gateways and 200,000 copies a second, once ea
 The audit's venue had 504 bands that report ten times a second. The eleven faults included a pause, a power loss, both kinds of partition, and a disk and two links chosen to be slow
 but near the wider margin, within which a leader now stays: syncs of 200 ms, 95 ms each way, and 60 ms with 10% loss.
 All runs were on 6 or 14 cores of one machine, so this check says nothing about real networks or a million bands.
+
+The first and third surviving mutations now have tests that fail on them, and the benchmark reports the longest wait for the totals.
+
+### On separate machines
+
+At 7193a46, with the earlier plans, on nine machines of 4 cores with an MTU of 60,000: the arena at four times its report rate, with contests, media, rebinding and live input. Each ran once. I made the changes and ran these two; the checks and plans are the independent ones.
+
+| Plan | Result |
+|---|---|
+| Seven single faults: power loss, both kinds of partition, delay, a slow disk and a pause | No violation in 27,963 operations |
+| Eleven overlapping faults, two of them a power loss of all hub machines | No violation in 27,797 operations. Lag is not checked, since it is promised for one fault |
