@@ -26,6 +26,8 @@ their own cores. "Steal" is the share of time for which the host withheld a core
 | 19. The same for 5 minutes | 1 of 32 cores | 320,000 | **no** | **117** | **99.7** | **0** | **11,158** |
 | 20. `festival.yaml` with 205 gateways, at 7193a46 | 12 of 2 cores, 28 of 3 | 320,000 | yes | 0 | 99.999 | **96.7** | 602 |
 | 21. `festival.yaml` with 640 gateways, at the final version | 1 of 32 cores | 200,000 | yes | 0 | 100.0000 | 99.99 | **1,164** |
+| 22. Step 19 again, with the drain fixed | 1 of 32 cores | 320,000 | **no** | **29** | **86.4** | **0** | **27,999** |
+| 23. `small-machines.yaml`, three runs, at the final version | 1 of 32 cores, 2 for each hub machine | 62,000 | yes | 0 | 100.0000 | 99.99 | 118, 87, 94 |
 
 Steps 12 and 13 belonged first, but that machine was fully occupied until the end. Step 13 used 20 of its 32 cores, so a million bands would not fit.
 
@@ -96,7 +98,10 @@ Six seconds had a section under 99%. The two worst each lost one frame of one cr
 One of those was the cue two seconds after the kill, and I did not trace the rest. 2,196 packets were missing at gateways, the largest group at a cue.
 
 **Step 21** kept all 640 gateways with fewer bands, so that the machine was 86% busy. The killed processes took 650 ms to exit, and the two shards had successors after 540 and 650 ms, with no further election.
-Reports of that second lagged 1.16 s; no other second was above 0.9 s.
+Reports of that second lagged 1.16 s; no other second was above 0.9 s. I chose its size after step 19 had failed, so it is a lighter test, not a repeat.
+
+**Step 22** is the repeat. The crowds sent only 28% of their reports and were behind from the first seconds, so it is invalid too, and all its violations are of the lag that they measure. The false violations of `exactly_once` and `drop_accounting` are gone,
+and there were 45 elections, so no storm. In steps 19 and 22 the recorded stalls had about 120 ms of steal time each, against 20 in steps 18 and 21. This machine does not reliably hold that size.
 ## CPU for each band
 
 Step 11 used 10.1 cores for hubs and aggregators, with its peak and its faults: 0.63 for each 62,000 bands. `arena.yaml` used 0.76 / 0.74 / 0.84 on one machine, and 40 s of `noise` alone 0.64 / 0.57 / 0.88.
