@@ -19,6 +19,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/serinth-live/serinth/client"
+	"github.com/serinth-live/serinth/internal/downlink/show"
 	"github.com/serinth-live/serinth/internal/membership"
 	"github.com/serinth-live/serinth/internal/sim/crowd"
 	"github.com/serinth-live/serinth/internal/sim/scenario"
@@ -155,6 +156,7 @@ func (s *consoleSession) runShowThroughHubCrash() {
 	s.run(chromedp.KeyEvent(" "))
 	s.waitForText("#current-label", "Red")
 	s.waitForColor(redRGB)
+	s.waitForMinGoInterval()
 
 	// On a loaded machine the console may have moved already, so this kills whichever hub it uses.
 	hub, err := evaluate[string](s.browserPage, `() => document.getElementById("hub").textContent`)
@@ -163,6 +165,7 @@ func (s *consoleSession) runShowThroughHubCrash() {
 	}
 	killNode(s.t, s.cluster, hub)
 	s.waitUntil(`() => { const go = document.getElementById("go"); go.click(); go.click(); return true; }`) // A double press.
+	s.waitForText(".notice.warning", "An extra GO was ignored")
 	s.waitForText("#current-label", "Blue")
 	s.waitForColor([]byte{0, 0, 0xff})
 	checkShakes()
@@ -178,6 +181,17 @@ func (s *consoleSession) runShowThroughHubCrash() {
 	s.openView("health")
 	s.waitForText("#hubs", "down")
 	s.waitForText("#gateways", "gateway/2")
+}
+
+// waitForMinGoInterval waits until the hubs no longer take a GO for a double press of the previous one. A failover can be shorter than that.
+func (s *consoleSession) waitForMinGoInterval() {
+	simtest.WaitUntil(s.t, func(ctx context.Context) error {
+		playback, err := s.cluster.API.GetPlayback(ctx)
+		if endFrame := playback.StartFrame + show.DefaultMinGoInterval.GetFrameCount(); err == nil && playback.Frame < endFrame {
+			return fmt.Errorf("frame %d is playing, expected at least %d", playback.Frame, endFrame)
+		}
+		return err
+	})
 }
 
 // killNode kills a node for good, and waits until the others can commit.

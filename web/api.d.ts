@@ -55,7 +55,7 @@ declare namespace API {
   interface Playback {
     show_name: string; show_version: number; current?: CueReference; overridden?: boolean; next?: CueReference;
     frame: number; start_frame: number; fade_end_frame?: number; follow_frame?: number;
-    stopped: boolean; master: number; blackout: boolean; flash_limiter: boolean; flash_limiting: boolean;
+    stopped: boolean; master: number; blackout: boolean; flash_limiter: boolean; flash_limiting: boolean; repeated?: boolean;
   }
   interface MediaItem { name: string; kind: string; width: number; height: number; duration_s: number; size: number; loaded_hubs?: string[] }
   interface MediaList { media: MediaItem[] | null; uploads: { name: string; stage: string; progress: number }[] | null; hub_count: number }

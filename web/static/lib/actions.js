@@ -4,11 +4,11 @@ import { createElement, getElement } from "./dom.js";
 import { formatError } from "./format.js";
 import { readBlob } from "./hubs.js";
 
-const noticeDurationsMs = { good: 4000, critical: 15_000 };
+const noticeDurationsMs = { good: 4000, warning: 4000, critical: 15_000 };
 const maxNoticeCount = 3;
 
-/** @param {string} message @param {"good" | "critical"} severity */
-function showNotice(message, severity) {
+/** @param {string} message @param {keyof typeof noticeDurationsMs} severity */
+export function showNotice(message, severity) {
   const notices = getElement("notices");
   const notice = createElement("p", { className: `notice ${severity}`, onclick: () => notice.remove() }, message);
   [...notices.children].find((earlier) => earlier.textContent === message)?.remove();

@@ -1,5 +1,6 @@
 // The hub's state that more than one view shows.
 
+import { showNotice } from "../lib/actions.js";
 import { formatError } from "../lib/format.js";
 import { readJSON, readOptionalJSON, sendCommand, setHubs } from "../lib/hubs.js";
 import { startPolling } from "../lib/poll.js";
@@ -28,7 +29,11 @@ let finishedCommandCount = 0;
 /** Sends a command of the desk and shows its result. @param {string} method @param {string} name @param {unknown} body */
 export async function sendPlaybackCommand(method, name, body) {
   try {
-    playback.set(await sendCommand(method, `/v1/playback/${name}`, body));
+    /** @type {API.Playback} */
+    const status = await sendCommand(method, `/v1/playback/${name}`, body);
+    playback.set(status);
+    // The text must not suggest that the first press failed, or the operator would press again and skip a cue.
+    if (status.repeated) showNotice(`An extra ${name.toUpperCase()} was ignored, because a cue had just started.`, "warning");
   } catch (error) {
     throw new Error(`${name.toUpperCase()}: ${formatError(error)}`, { cause: error });
   } finally {
