@@ -38,6 +38,8 @@ the queues drained in 19 and 23 s with them, and in 15 and 27 s without. Once tr
 **The adaptive window** grew by 128 copies in each round trip, and shrank by a quarter when a verdict took 40 ms more than twice the shortest. It was the only variant that kept its leaders at 110 Mbit/s.
 But it drained more slowly elsewhere, and at 250 Mbit/s it logged over 40% more reports. My explanation is that it delays each gateway's fresh copies by a different time, so they miss the duplicate filter.
 It also cannot tell a queue from a slow disk or a starved CPU, and would hold back fresh copies for those.
+It is kept in `forward/window.go`, behind the build tag `adaptivewindow`, with the logic that was measured above. In the router tests' model of a link of 70 Mbit/s under 82 Mbit/s of fresh copies,
+the longest queue is 2.3 s with the fixed window and 154 ms with the adaptive one. Draining an outage at 150 Mbit/s, it reaches 116 ms, above the 100 ms that the fixed window's test allows.
 
 I did not build the other candidates: fewer Raft bytes in flight for each peer, and a separate stream for heartbeats. The megabytes in Raft's sockets were an effect of the gateways' burst,
 and a second stream would wait in the same queue of the switch.

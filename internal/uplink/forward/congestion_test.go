@@ -10,13 +10,12 @@ import (
 	"github.com/serinth-live/serinth/radio"
 )
 
-// The bottleneck is one aggregator's link of 150 Mbit/s, in an arena at four times its report rate.
+// The bottleneck is one aggregator's link, in an arena at four times its report rate.
 const (
 	bottleneckGatewayCount = 40
 	bottleneckCredit       = 16384
 	bottleneckInterval     = 50 * time.Millisecond
 	copiesPerFlush         = 400
-	copyTransmitTime       = radio.ReportSize * 8 * time.Second / 150e6
 )
 
 type transmittedBatch struct {
@@ -28,13 +27,14 @@ type transmittedBatch struct {
 // bottleneck carries the batches of all gateways in order, and acknowledges each on arrival.
 type bottleneck struct {
 	t                    *testing.T
+	copyTransmitTime     time.Duration
 	gateways             []*router
 	queue                []transmittedBatch
 	now, idleAt, maxWait time.Duration
 }
 
-func newBottleneck(t *testing.T) *bottleneck {
-	b := &bottleneck{t: t}
+func newBottleneck(t *testing.T, bitsPerSecond int64) *bottleneck {
+	b := &bottleneck{t: t, copyTransmitTime: radio.ReportSize * 8 * time.Second / time.Duration(bitsPerSecond)}
 	for range bottleneckGatewayCount {
 		b.gateways = append(b.gateways, newRouter(1, nil))
 	}
@@ -55,7 +55,7 @@ func (b *bottleneck) runFor(duration time.Duration) {
 			gateway.flush(b.now)
 			if leader := gateway.shards[0].leader; leader != nil {
 				for _, batch := range leader.outbox {
-					b.idleAt = max(b.idleAt, b.now) + time.Duration(batch.GetCopyCount())*copyTransmitTime
+					b.idleAt = max(b.idleAt, b.now) + time.Duration(batch.GetCopyCount())*b.copyTransmitTime
 					b.queue = append(b.queue, transmittedBatch{batch, gateway, b.idleAt})
 				}
 				leader.outbox = nil
@@ -76,7 +76,7 @@ func (b *bottleneck) runFor(duration time.Duration) {
 func TestBacklogOfAnOutageDrainsWithoutDelayingHeartbeats(t *testing.T) {
 	// A follower forgets its leader after 140 ms, and a heartbeat shares the link with the batches.
 	const maxExpectedWait = 100 * time.Millisecond
-	b := newBottleneck(t)
+	b := newBottleneck(t, 150e6)
 	b.runFor(6 * time.Second)
 	b.electLeader(0, 1)
 	b.runFor(10 * time.Second)

@@ -26,6 +26,7 @@ type sentBatch struct {
 	isRerouted bool
 	// isPaced means that the batch counts towards link.pacedCredit.
 	isPaced bool
+	sentAt  time.Duration
 }
 
 // link is the router's record of one connection to an aggregator.
@@ -35,6 +36,8 @@ type link struct {
 	batches         map[uint32]sentBatch
 	// usedCredit is the cost of batches, and pacedCredit that of the paced ones among them.
 	usedCredit, pacedCredit int
+	// window is used only if isWindowAdaptive.
+	window window
 	// outbox holds the batches that the connection has yet to write.
 	outbox []ingest.Batch
 
@@ -50,6 +53,9 @@ func (l *link) hasCredit(c chunk) bool {
 
 // hasPacedCredit reports whether l can take c as a paced batch. One is always allowed, whatever its size.
 func (l *link) hasPacedCredit(c chunk) bool {
+	if isWindowAdaptive {
+		return l.pacedCredit < l.window.size
+	}
 	return l.pacedCredit == 0 || l.pacedCredit+ingest.GetBatchCost(c.getCopyCount()) <= l.routes.Credit/pacedCreditDivisor
 }
 
@@ -57,7 +63,7 @@ func (l *link) addBatch(now time.Duration, batchID uint32, c chunk, isPaced bool
 	if len(l.batches) == 0 {
 		l.lastProgressAt = now
 	}
-	l.batches[batchID] = sentBatch{chunk: c, copyCount: c.getCopyCount(), isPaced: isPaced}
+	l.batches[batchID] = sentBatch{chunk: c, copyCount: c.getCopyCount(), isPaced: isPaced, sentAt: now}
 	cost := ingest.GetBatchCost(c.getCopyCount())
 	if l.usedCredit += cost; isPaced {
 		l.pacedCredit += cost
@@ -72,6 +78,9 @@ func (l *link) removeBatch(now time.Duration, batchID uint32) {
 	if l.usedCredit -= cost; batch.isPaced {
 		l.pacedCredit -= cost
 	}
+	if isWindowAdaptive && batch.isPaced {
+		l.window.addLatency(batch.sentAt, now, batch.copyCount)
+	}
 	l.lastProgressAt = now
 	delete(l.batches, batchID)
 }
@@ -85,7 +94,7 @@ func (r *router) addLink(aggregatorIndex int, roundTrip time.Duration) *link {
 	if previous := r.links[aggregatorIndex]; previous != nil {
 		r.removeLink(previous)
 	}
-	added := &link{aggregatorIndex: aggregatorIndex, batches: map[uint32]sentBatch{}, stallTimeout: minStallTimeout + 4*roundTrip}
+	added := &link{aggregatorIndex: aggregatorIndex, batches: map[uint32]sentBatch{}, window: window{size: minWindowSize}, stallTimeout: minStallTimeout + 4*roundTrip}
 	r.links[aggregatorIndex] = added
 	return added
 }
@@ -137,7 +146,7 @@ func (r *router) rerouteBatches(from *link, isSelected func(shard int) bool) {
 	for _, batchID := range slices.Sorted(maps.Keys(from.batches)) {
 		if batch := from.batches[batchID]; !batch.isRerouted && isSelected(batch.shard) {
 			r.requeueChunk(batch.chunk)
-			from.batches[batchID] = sentBatch{copyCount: batch.copyCount, isRerouted: true, isPaced: batch.isPaced}
+			from.batches[batchID] = sentBatch{copyCount: batch.copyCount, isRerouted: true, isPaced: batch.isPaced, sentAt: batch.sentAt}
 		}
 	}
 }

@@ -35,6 +35,11 @@ type shardState struct {
 	backlogResumesAt time.Duration
 }
 
+// isPaced reports whether the backlog is old enough to be paced.
+func (s *shardState) isPaced(now time.Duration) bool {
+	return len(s.backlog) > 0 && now-s.backlog[0].heardAt > maxUnpacedAge
+}
+
 // router decides which copies go to which aggregator, and accounts for each of them.
 type router struct {
 	observer Observer
@@ -156,7 +161,7 @@ func (r *router) flushShards(now time.Duration, indexes []int) {
 	for _, index := range indexes {
 		shard := &r.shards[index]
 		for _, fresh := range shard.takeFresh() {
-			if shard.leader.hasCredit(fresh) {
+			if isHeld := isWindowAdaptive && shard.isPaced(now); !isHeld && shard.leader.hasCredit(fresh) {
 				r.sendChunk(now, shard.leader, fresh, false)
 			} else {
 				shard.addBacklog(fresh)
@@ -172,7 +177,7 @@ func (r *router) flushShards(now time.Duration, indexes []int) {
 			if newest < 0 || now < shard.backlogResumesAt || sentCounts[index] >= backlogQuota || !shard.leader.hasCredit(shard.backlog[newest]) {
 				continue
 			}
-			isPaced := now-shard.backlog[0].heardAt > maxUnpacedAge
+			isPaced := shard.isPaced(now)
 			if isPaced && !shard.leader.hasPacedCredit(shard.backlog[newest]) {
 				continue
 			}

@@ -1,0 +1,5 @@
+//go:build adaptivewindow
+
+package forward
+
+func init() { isWindowAdaptive = true }
