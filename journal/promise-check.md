@@ -258,7 +258,7 @@ The audit's venue had 504 bands that report ten times a second. The eleven fault
 but near the wider margin, within which a leader now stays: syncs of 200 ms, 95 ms each way, and 60 ms with 10% loss.
 All runs were on 6 or 14 cores of one machine, so this check says nothing about real networks or a million bands.
 
-The first and third surviving mutations now have tests that fail on them, and the benchmark reports the longest wait for the totals.
+The three surviving mutations now have tests that fail on them, and the benchmark reports the longest wait for the totals.
 
 ### On separate machines
 

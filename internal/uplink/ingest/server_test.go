@@ -22,6 +22,7 @@ type fixture struct {
 	replica.Shards // Nil: the server needs only the methods below.
 
 	t         *testing.T
+	server    *Server
 	cluster   *transporttest.Cluster
 	status    *control.Value[consensus.Status]
 	proposals chan consensus.Proposal
@@ -60,8 +61,8 @@ func newFixture(t *testing.T, isLeader bool) *fixture {
 	}
 	env := f.cluster.NewEnvironment(f.cluster.Aggregators[0].Name)
 	endpoint, _ := transporttest.StartEndpoint(t, env)
-	server := NewServer(env, endpoint, f)
-	go func() { _ = server.Run(t.Context()) }() // It always returns nil.
+	f.server = NewServer(env, endpoint, f)
+	go func() { _ = f.server.Run(t.Context()) }() // It always returns nil.
 	return f
 }
 
@@ -215,5 +216,15 @@ func TestEveryGroupOfGatewaysGetsItsDeferredAnswers(t *testing.T) {
 	f.commitEntry()
 	for _, gateway := range gateways {
 		gateway.expectAnswer(1, dedup.VerdictAcknowledged)
+	}
+}
+
+func TestSessionIsGroupedByTheIndexOfItsGateway(t *testing.T) {
+	f := newFixture(t, true)
+	f.connectGateway(5)
+	f.server.mutex.Lock()
+	defer f.server.mutex.Unlock()
+	if actual := f.server.sessions[config.NewName(config.RoleGateway, 5)].gatewayIndex; actual != 5 {
+		t.Errorf("gatewayIndex of gateway/5 is %d", actual)
 	}
 }
