@@ -98,10 +98,12 @@ Six seconds had a section under 99%. The two worst each lost one frame of one cr
 One of those was the cue two seconds after the kill, and I did not trace the rest. 2,196 packets were missing at gateways, the largest group at a cue.
 
 **Step 21** kept all 640 gateways with fewer bands, so that the machine was 86% busy. The killed processes took 650 ms to exit, and the two shards had successors after 540 and 650 ms, with no further election.
-Reports of that second lagged 1.16 s; no other second was above 0.9 s. I chose its size after step 19 had failed, so it is a lighter test, not a repeat.
+Reports of that second lagged 1.16 s; no other second was above 0.9 s. It counted 2,159 packets missing at gateways. Here and in step 20 the five largest groups, of 68 to 300 packets, all fell in the second of a cue or the next,
+when the buffer is briefly one frame deep ([missing-packets.md](missing-packets.md)). The summaries keep no smaller groups, so that covers only 18% and 41% of the packets. I chose its size after step 19 had failed, so it is a lighter test, not a repeat.
 
 **Step 22** is the repeat. The crowds sent only 28% of their reports and were behind from the first seconds, so it is invalid too, and all its violations are of the lag that they measure. The false violations of `exactly_once` and `drop_accounting` are gone,
 and there were 45 elections, so no storm. In steps 19 and 22 the recorded stalls had about 120 ms of steal time each, against 20 in steps 18 and 21. This machine does not reliably hold that size.
+
 ## CPU for each band
 
 Step 11 used 10.1 cores for hubs and aggregators, with its peak and its faults: 0.63 for each 62,000 bands. `arena.yaml` used 0.76 / 0.74 / 0.84 on one machine, and 40 s of `noise` alone 0.64 / 0.57 / 0.88.
