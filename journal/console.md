@@ -48,3 +48,15 @@ demo. For 1,000,000, a festival's seat file was imported into a cluster with 2,0
 - That same screenshot showed three notices of "Not confirmed" under the evacuation banner, which read as if the evacuation had failed.
   Notices now name their command.
 - Alerts pushed the demo's buttons away from the pointer, and gaps between 2-pixel dots made moiré that looked like lost packets.
+
+## A GO that vanished after a failover
+
+CI failed once in `TestConsoleRunsAShowFromImportToExport`: the console's hub was killed, GO was pressed twice, and the first cue stayed current for 90 s. That looked like a command lost in the failover.
+
+A copy of the test recorded every reply to GO. In its first 60 runs none failed, but the two cues always started 9 to 11 frames apart, and `min_go_interval` ignores anything under 9.
+In 100 further runs, four failed. Each time the presses came 261 to 266 ms after the first GO, and the new leader answered both within 17 ms with `"repeated": true`.
+So the first cue's way to the bands, the kill and the election together had become shorter than the guard. The hubs had done what the manual says.
+
+- The test now waits for the interval to pass *before* the kill, so the GO follows the kill as closely as it did. Setting the interval to 0 would have been shorter, but would have left the default untested in a browser.
+- The console ignored `repeated`, although the command line prints it. An operator who pressed twice on purpose had no more to go on than I had. It now shows a notice.
+  The notice speaks of an *extra* GO, because "GO was ignored" after a bouncing key would invite another press, which would skip a cue.
