@@ -88,9 +88,10 @@ func (c *Client) Go(ctx context.Context, idempotencyKey, expectedNext string) (P
 	return c.sendPlaybackCommand(ctx, http.MethodPost, "go", idempotencyKey, map[string]any{"expected_next": expectedNext})
 }
 
-// Back restores the cue before the current one.
-func (c *Client) Back(ctx context.Context, idempotencyKey string) (Playback, error) {
-	return c.sendPlaybackCommand(ctx, http.MethodPost, "back", idempotencyKey, map[string]any{})
+// Back restores the cue before the current one. If expectedCurrent is not empty, and the show has
+// already gone back from the cue of that number, it changes nothing.
+func (c *Client) Back(ctx context.Context, idempotencyKey, expectedCurrent string) (Playback, error) {
+	return c.sendPlaybackCommand(ctx, http.MethodPost, "back", idempotencyKey, map[string]any{"expected_current": expectedCurrent})
 }
 
 // Stop freezes the running fades and the wait for the next cue.

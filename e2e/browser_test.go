@@ -193,3 +193,28 @@ func (p *browserPage) recordShakes() (check func()) {
 		}
 	}
 }
+
+// recordWarnings starts to record the notices of severity warning, which the page removes after a few seconds.
+func (p *browserPage) recordWarnings() {
+	p.t.Helper()
+	p.waitUntil(`() => {
+		window.shownWarnings = [];
+		new MutationObserver((changes) => {
+			const added = changes.flatMap((change) => [...change.addedNodes]);
+			window.shownWarnings.push(...added.filter((notice) => notice.matches(".warning")).map((notice) => notice.textContent));
+		}).observe(document.getElementById("notices"), { childList: true });
+		return true;
+	}`)
+}
+
+// expectWarnings waits until the recorded warnings are exactly those that start with prefixes.
+func (p *browserPage) expectWarnings(prefixes ...string) {
+	p.t.Helper()
+	simtest.WaitUntil(p.t, func(context.Context) error {
+		shown, err := evaluate[[]string](p, `() => window.shownWarnings`)
+		if err == nil && !slices.EqualFunc(shown, prefixes, strings.HasPrefix) {
+			return fmt.Errorf("the page showed the warnings %q, expected %q", shown, prefixes)
+		}
+		return err
+	})
+}

@@ -8,7 +8,6 @@ import (
 	"image"
 	"image/color"
 	"image/png"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -22,7 +21,6 @@ import (
 	"github.com/serinth-live/serinth/internal/downlink/show"
 	"github.com/serinth-live/serinth/internal/membership"
 	"github.com/serinth-live/serinth/internal/sim/crowd"
-	"github.com/serinth-live/serinth/internal/sim/scenario"
 	"github.com/serinth-live/serinth/internal/sim/simtest"
 	"github.com/serinth-live/serinth/internal/sim/supervisor"
 	"github.com/serinth-live/serinth/internal/venue"
@@ -153,20 +151,22 @@ func (s *consoleSession) runShowThroughHubCrash() {
 	s.waitForText("#cue-list", "<b>Logo</b>")
 	s.waitForText("#next-label", "Red")
 	checkShakes := s.recordShakes()
+	s.recordWarnings()
 	s.run(chromedp.KeyEvent(" "))
 	s.waitForText("#current-label", "Red")
 	s.waitForColor(redRGB)
 	s.waitForMinGoInterval()
+	s.expectWarnings()
 
-	// On a loaded machine the console may have moved already, so this kills whichever hub it uses.
+	// On a loaded machine the console may have moved already, so this stops whichever hub it uses.
 	hub, err := evaluate[string](s.browserPage, `() => document.getElementById("hub").textContent`)
 	if err != nil || !strings.HasPrefix(hub, "hub/") {
 		hub = "hub/0"
 	}
-	killNode(s.t, s.cluster, hub)
+	pauseNodes(s.t, s.cluster, hub)                                                                         // A killed hub would be left before the GO, which then needs no failover of its own.
 	s.waitUntil(`() => { const go = document.getElementById("go"); go.click(); go.click(); return true; }`) // A double press.
-	s.waitForText(".notice.warning", "An extra GO was ignored")
 	s.waitForText("#current-label", "Blue")
+	killNode(s.t, s.cluster, hub)
 	s.waitForColor([]byte{0, 0, 0xff})
 	checkShakes()
 	if cues, err := s.cluster.API.ListCues(s.t.Context()); err != nil || len(cues) != 2 {
@@ -176,8 +176,18 @@ func (s *consoleSession) runShowThroughHubCrash() {
 
 	s.click(`#cue-list [value="3"]`, "#go-to")
 	s.waitForColor([]byte{0, 0xff, 0})
-	s.click("#back")
+	s.waitForText("#current-label", "Logo")
+	// The page cannot update during the loop, so the second BACK is that of an operator whose screen is behind.
+	s.waitUntil(`() => {
+		const back = document.getElementById("back");
+		back.click();
+		for (const end = performance.now() + 500; performance.now() < end; );
+		back.click();
+		return true;
+	}`)
+	s.expectWarnings("GO was pressed twice", "BACK had already taken effect")
 	s.waitForColor([]byte{0, 0, 0xff})
+	expectCurrentCue(s.t, s.cluster, "2")
 	s.openView("health")
 	s.waitForText("#hubs", "down")
 	s.waitForText("#gateways", "gateway/2")
@@ -190,24 +200,6 @@ func (s *consoleSession) waitForMinGoInterval() {
 		if endFrame := playback.StartFrame + show.DefaultMinGoInterval.GetFrameCount(); err == nil && playback.Frame < endFrame {
 			return fmt.Errorf("frame %d is playing, expected at least %d", playback.Frame, endFrame)
 		}
-		return err
-	})
-}
-
-// killNode kills a node for good, and waits until the others can commit.
-func killNode(t *testing.T, cluster *simtest.Cluster, name string) {
-	t.Helper()
-	event := scenario.Event{Action: scenario.ActionKill, Targets: scenario.Targets{scenario.Target(name)}, Disk: scenario.DiskKeep}
-	if _, err := cluster.Inject(t.Context(), event); err != nil {
-		t.Fatal(err)
-	}
-	for _, node := range cluster.GetClusterFile().Nodes {
-		if string(node.Name) == name {
-			waitForExit(t, node)
-		}
-	}
-	simtest.WaitUntil(t, func(ctx context.Context) error {
-		_, err := cluster.API.GetPlayback(ctx)
 		return err
 	})
 }
@@ -268,16 +260,8 @@ func (s *consoleSession) unbindBand() {
 
 // connectInput opens an OSC port on a live hub, and sees its source and that source's error.
 func (s *consoleSession) connectInput() {
-	probe, err := net.ListenPacket("udp4", "127.0.0.1:0")
-	if err != nil {
-		s.t.Fatal(err)
-	}
-	address := probe.LocalAddr()
-	sender, err := net.ListenPacket("udp4", "127.0.0.1:0")
-	if err := errors.Join(err, probe.Close()); err != nil {
-		s.t.Fatal(err)
-	}
-	defer sender.Close()
+	const port = 9000
+	desk := newLoopbackDesk(s.t)
 	status, err := s.cluster.API.GetCluster(s.t.Context())
 	if err != nil {
 		s.t.Fatal(err)
@@ -286,13 +270,11 @@ func (s *consoleSession) connectInput() {
 	s.click("#add-input")
 	s.fill("#input-settings [name=hubs]", status.Hub)
 	s.fill("#input-settings [name=protocol]", "osc")
-	s.fill("#input-settings [name=listen]", address.String())
+	s.fill("#input-settings [name=listen]", fmt.Sprint(desk.host, ":", port))
 	s.fill("#input-settings [name=sources]", "127.0.0.1")
 	s.click("#save-inputs")
 	s.waitForText("#input-ports .badge", "open")
-	if _, err := sender.WriteTo([]byte("not OSC"), address); err != nil {
-		s.t.Fatal(err)
-	}
+	desk.send(port, []byte("not OSC"))
 	s.waitUntil(`() => {
 		const cells = document.querySelector("#input-sources tr")?.cells;
 		return Boolean(cells?.[0].textContent.includes("127.0.0.1") && cells[6].textContent === "1");

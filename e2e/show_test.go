@@ -81,10 +81,7 @@ func TestShowWithMediaSurvivesTheLossOfTheLeader(t *testing.T) {
 	waitForBands(500, 255, 0, 0)
 
 	// The leader returns without its disk, so it must fetch the media again.
-	killLeader := scenario.Event{Action: scenario.ActionKill, Targets: scenario.Targets{"hub/leader"}, Duration: time.Second, Disk: scenario.DiskEmpty}
-	if _, err := cluster.Inject(t.Context(), killLeader); err != nil {
-		t.Fatal(err)
-	}
+	injectKill(t, cluster, scenario.Event{Targets: scenario.Targets{"hub/leader"}, Duration: time.Second, Disk: scenario.DiskEmpty})
 	runCommand(0, `"current":{"index":1,`, "show go --expect 2 --json")
 	runCommand(0, "changed nothing", "show go --expect 2")
 	waitForBands(500, 0, 255, 0)
@@ -96,6 +93,7 @@ func TestShowWithMediaSurvivesTheLossOfTheLeader(t *testing.T) {
 	runCommand(0, "Show", "show go")
 	waitForBands(1, 255, 255, 255)
 	runCommand(0, "4 Blue", "show back")
+	runCommand(0, "changed nothing", "show back --expect 5")
 	runCommand(0, "0%", "show master 0")
 	waitForBands(500, 0, 0, 0)
 	simtest.WaitUntil(t, func(ctx context.Context) error {

@@ -59,4 +59,7 @@ So the first cue's way to the bands, the kill and the election together had beco
 
 - The test now waits for the interval to pass *before* the kill, so the GO follows the kill as closely as it did. Setting the interval to 0 would have been shorter, but would have left the default untested in a browser.
 - The console ignored `repeated`, although the command line prints it. An operator who pressed twice on purpose had no more to go on than I had. It now shows a notice.
-  The notice speaks of an *extra* GO, because "GO was ignored" after a bouncing key would invite another press, which would skip a cue.
+  It must not read as a failure: "GO was ignored" after a bouncing key would invite another press, which would skip a cue. My first text, "because a cue had just started", was false after a resumed fade.
+
+An independent review of that change confirmed the diagnosis, and found two more things. Neither version of the test noticed a console whose commands try only one hub, because its polls
+had left the dead hub before the GO. The test now pauses the hub, presses, and kills it afterwards. And a double press could fire twice: see [double-press.md](double-press.md).

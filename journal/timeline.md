@@ -47,7 +47,7 @@ GO, BACK and the rest are pure functions of the state and the leader's stamp, so
   before a scheduled entry. The leader instead submits each follow 150 ms ahead, naming its frame; a second leader's copy is refused, and a late one keeps its time base.
   The cost is that a show does not advance without a quorum.
 - **Double presses.** `expected_next` alone fails: the first press is acknowledged in about 10 ms, the console updates, and a bounce 100 ms later names the new cue.
-  A time window alone fails for a second operator who is a second behind. Both are used.
+  A time window alone fails for a second operator who is a second behind. Both are used, and [double-press.md](double-press.md) has what an election does to them.
 - **Found by tests:** deleting the current and the next cue in one edit rewound the show to its first cue, and the YAML library truncated `repeat: 1.5` to 1 without an error.
   An unquoted `color: #ff0000` is a comment and would have given the default white, so any null in a show file is an error.
 - **Validation was quadratic.** Building each cue's complete look took 1.5 s for 2,000 section cues; one pass takes 0.09 s.

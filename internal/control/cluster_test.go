@@ -19,6 +19,7 @@ import (
 	"github.com/serinth-live/serinth/internal/control/controltest"
 	"github.com/serinth-live/serinth/internal/transport/transporttest"
 	"github.com/serinth-live/serinth/internal/venue"
+	"github.com/serinth-live/serinth/radio"
 )
 
 // testHub is a machine with a real endpoint and disk, over a shared in-memory log.
@@ -85,6 +86,17 @@ func TestSubmitMovesToNewLeaderAndAppliesOnce(t *testing.T) {
 		if sum := hub.sum.Get(); sum != 5 {
 			t.Errorf("sum on hub %d is %d after the old leader's entry, expected 5", index, sum)
 		}
+	}
+}
+
+func TestIssueTimeIsThatOfTheSubmittingHub(t *testing.T) {
+	_, _, hubs := startHubs(t)
+	hubs[0].machine.SetClock(func() (radio.VenueTime, uint32) { return 100, 1 }) // The leader.
+	hubs[1].machine.SetClock(func() (radio.VenueTime, uint32) { return 20, 1 })
+	hubs[1].expectResult(t, "a", issueTimeNumber, 20)
+	hubs[2].expectResult(t, "b", issueTimeNumber, 120) // Its clock is not synchronised.
+	if sum, err := hubs[1].add.Submit(control.WithIssueTime(t.Context(), 3), "c", issueTimeNumber); err != nil || sum != 123 {
+		t.Errorf("sum after a command issued at 3 is %d with error %v, expected 123", sum, err)
 	}
 }
 

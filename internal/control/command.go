@@ -20,6 +20,24 @@ type Meta struct {
 	ReceivedAt radio.VenueTime
 	// Epoch is the clock epoch of ReceivedAt, or 0 if the leader's clock was not synchronised.
 	Epoch uint32
+	// IssuedAt is the venue time at which the submitting hub got the command, before any wait for a leader.
+	// It equals ReceivedAt if that hub's clock was not synchronised.
+	IssuedAt radio.VenueTime
+}
+
+type issueTimeKey struct{}
+
+// WithIssueTime sets [Meta.IssuedAt] for the commands submitted with the returned context, which have waited in a queue since issuedAt.
+func WithIssueTime(ctx context.Context, issuedAt radio.VenueTime) context.Context {
+	return context.WithValue(ctx, issueTimeKey{}, issuedAt)
+}
+
+func (m *Machine) getIssueTime(ctx context.Context) radio.VenueTime {
+	if issuedAt, isSet := ctx.Value(issueTimeKey{}).(radio.VenueTime); isSet {
+		return issuedAt
+	}
+	now, _ := m.readClock.Get()()
+	return now
 }
 
 // Command is a registered kind of state change, with argument C and result R.
@@ -68,7 +86,7 @@ func (c *Command[C, R]) Submit(ctx context.Context, idempotencyKey string, comma
 	if len(argument) > MaxCommandSize {
 		return result, Reject(fmt.Errorf("command %s has %d bytes, limit %d", c.kind, len(argument), MaxCommandSize))
 	}
-	proposal := entry{Kind: c.kind, Argument: argument, IsInternal: idempotencyKey == ""}
+	proposal := entry{Kind: c.kind, Argument: argument, IsInternal: idempotencyKey == "", IssuedAt: c.machine.getIssueTime(ctx)}
 	if proposal.IsInternal {
 		idempotencyKey = rand.Text()
 	}
@@ -102,6 +120,7 @@ type entry struct {
 	IsInternal    bool            `json:"is_internal,omitempty"`
 	ReceivedAt    radio.VenueTime `json:"received_at"`
 	Epoch         uint32          `json:"epoch"`
+	IssuedAt      radio.VenueTime `json:"issued_at,omitempty"`
 	Argument      json.RawMessage `json:"argument"`
 }
 

@@ -105,8 +105,8 @@ func NewMachine(env *platform.Environment, endpoint *transport.Endpoint) *Machin
 // SetLog sets the log. Call it before the endpoint serves.
 func (m *Machine) SetLog(log Log) { m.log.Set(log) }
 
-// SetClock sets the source of [Meta.ReceivedAt] and [Meta.Epoch]. Call it before the endpoint serves.
-// While the clock is not synchronised, read must return epoch 0.
+// SetClock sets the source of the times and the epoch in [Meta]. Call it before the endpoint serves.
+// While the clock is not synchronised, read must return time 0 and epoch 0.
 func (m *Machine) SetClock(read func() (time radio.VenueTime, epoch uint32)) { m.readClock.Set(read) }
 
 // SetLeader records a change of the log's leader, which is "" while none is known. Calls must not overlap.

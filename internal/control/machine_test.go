@@ -27,6 +27,7 @@ type counter struct {
 const (
 	conflictingNumber = -1
 	clockedNumber     = -2
+	issueTimeNumber   = -3
 )
 
 func newCounter(machine *control.Machine) *counter {
@@ -39,6 +40,8 @@ func newCounter(machine *control.Machine) *counter {
 			return 99, 0, fmt.Errorf("no clock: %w", control.ErrTryAgain)
 		case number == clockedNumber:
 			number = int(meta.ReceivedAt)
+		case number == issueTimeNumber:
+			number = int(meta.IssuedAt)
 		}
 		return sum + number, sum + number, nil
 	})
@@ -118,7 +121,7 @@ func TestRejectionIsFinal(t *testing.T) {
 func TestDeferredCommandIsProposedAgain(t *testing.T) {
 	c := newCounter(controltest.NewMachine(t))
 	var readCount atomic.Uint32
-	c.machine.SetClock(func() (radio.VenueTime, uint32) { return 42, readCount.Add(1) / 2 })
+	c.machine.SetClock(func() (radio.VenueTime, uint32) { return 42, readCount.Add(1) / 3 }) // The second read stamps the first proposal.
 	c.expectResult(t, "a", clockedNumber, 42)
 }
 

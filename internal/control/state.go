@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -47,7 +48,7 @@ func (m *Machine) applyEntry(index uint64, data []byte) error {
 		m.commandCounts.WithLabelValues("duplicate").Inc()
 		return nil
 	}
-	result, err := m.commands[e.Kind](e.Argument, Meta{Index: index, ReceivedAt: e.ReceivedAt, Epoch: e.Epoch})
+	result, err := m.commands[e.Kind](e.Argument, Meta{Index: index, ReceivedAt: e.ReceivedAt, Epoch: e.Epoch, IssuedAt: cmp.Or(e.IssuedAt, e.ReceivedAt)})
 	switch {
 	case errors.Is(err, ErrTryAgain):
 		m.commandCounts.WithLabelValues("deferred").Inc()

@@ -49,7 +49,7 @@ func newGoCommand() command {
 }
 
 func newBackCommand() command {
-	return newSubmitCommand(trigger{Kind: "back"}, func(p *show.Playback) show.Submitter[struct{}, show.Status] { return p.Back }, struct{}{})
+	return newSubmitCommand(trigger{Kind: "back"}, func(p *show.Playback) show.Submitter[show.BackRequest, show.Status] { return p.Back }, show.BackRequest{})
 }
 
 func newStopCommand() command {

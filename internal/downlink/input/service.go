@@ -147,7 +147,7 @@ func (s *Service) submitCommand(ctx context.Context, c command) (result string, 
 	if age >= c.getMaxAge() {
 		return "", fmt.Errorf("command waited %v, limit %v", age, c.getMaxAge())
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.getMaxAge()-age)
+	ctx, cancel := context.WithTimeout(control.WithIssueTime(ctx, c.ReceivedAt), c.getMaxAge()-age)
 	defer cancel()
 	c.Hub = s.env.Config.Name
 	id, err := s.logTrigger.Submit(ctx, "", c.trigger)

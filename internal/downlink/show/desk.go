@@ -27,9 +27,14 @@ type Position struct {
 	IsStopped  bool `json:"stopped,omitempty"`
 	// Wait runs until the next cue starts by itself. It is nil if that cue needs a GO.
 	Wait *Ramp `json:"wait,omitempty"`
-	// LastPress and LastPressFrame describe the last GO or BACK that took effect.
-	LastPress      string `json:"last_press,omitempty"`
-	LastPressFrame uint32 `json:"last_press_frame,omitempty"`
+	// LastPress is the last GO or BACK that took effect. The frames are those of its [Stamp].
+	LastPress           string `json:"last_press,omitempty"`
+	LastPressFrame      uint32 `json:"last_press_frame,omitempty"`
+	LastPressIssueFrame uint32 `json:"last_press_issue_frame,omitempty"`
+}
+
+func (p *Position) recordPress(press string, stamp Stamp) {
+	p.LastPress, p.LastPressFrame, p.LastPressIssueFrame = press, stamp.StartFrame, stamp.IssueFrame
 }
 
 func (s State) findCurrent() int { return s.Show.FindCue(s.Position.Current) }
@@ -98,7 +103,7 @@ func (s State) Go(request GoRequest, stamp Stamp) (State, Status, error) {
 	case !isExpected:
 		return State{}, Status{}, fmt.Errorf("the next cue is %q, not %.40q: %w", s.Position.Next, request.ExpectedNext, control.ErrConflict)
 	}
-	s.Position.LastPress, s.Position.LastPressFrame = "go", stamp.StartFrame
+	s.Position.recordPress("go", stamp)
 	if s.Position.IsStopped {
 		s = s.changeFades(Ramp.resume, stamp)
 		s.Position.IsStopped = false
@@ -107,9 +112,16 @@ func (s State) Go(request GoRequest, stamp Stamp) (State, Status, error) {
 	return s.fireNext(0, stamp)
 }
 
+// BackRequest is the argument of BACK.
+type BackRequest struct {
+	ExpectedCurrent string `json:"expected_current,omitempty" doc:"The current cue as the operator saw it. If the show has gone back from that cue since, nothing happens."`
+}
+
 // Back restores the complete look of the cue before the current one, and starts no follow.
-func (s State) Back(_ struct{}, stamp Stamp) (State, Status, error) {
-	if s.isDoublePress("back", stamp) {
+func (s State) Back(request BackRequest, stamp Stamp) (State, Status, error) {
+	// During a wait the position has moved by itself, perhaps round a loop, and BACK must be able to end that.
+	hasGoneBack := s.Position.Wait == nil && s.findCurrent() < s.Show.FindCue(request.ExpectedCurrent)
+	if hasGoneBack || s.isDoublePress("back", stamp) {
 		return s.ignoreRepeat()
 	}
 	index := s.findCurrent() - 1
@@ -123,7 +135,8 @@ func (s State) Back(_ struct{}, stamp Stamp) (State, Status, error) {
 	if err != nil {
 		return State{}, Status{}, err
 	}
-	s.Position.Wait, s.Position.LastPress, s.Position.LastPressFrame = nil, "back", stamp.StartFrame
+	s.Position.Wait = nil
+	s.Position.recordPress("back", stamp)
 	return s, s.GetStatus(), nil
 }
 
@@ -183,13 +196,16 @@ func (s State) changeFades(change func(Ramp, uint32) Ramp, stamp Stamp) State {
 	return s
 }
 
+// isDoublePress compares both frames of a stamp. An election can separate two presses that were made
+// together, and can bring together a press and its repetition by an operator who saw no effect.
 func (s State) isDoublePress(press string, stamp Stamp) bool {
 	interval := DefaultMinGoInterval
 	if s.Show != nil && s.Show.MinGoInterval != nil {
 		interval = *s.Show.MinGoInterval
 	}
 	elapsed := max(stamp.StartFrame, s.Position.LastPressFrame) - s.Position.LastPressFrame
-	return s.Position.LastPress == press && elapsed < interval.GetFrameCount()
+	issueDistance := max(stamp.IssueFrame, s.Position.LastPressIssueFrame) - min(stamp.IssueFrame, s.Position.LastPressIssueFrame)
+	return s.Position.LastPress == press && min(elapsed, issueDistance) < interval.GetFrameCount()
 }
 
 func (s State) ignoreRepeat() (State, Status, error) {

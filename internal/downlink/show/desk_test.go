@@ -27,6 +27,8 @@ type testDesk struct {
 	t        *testing.T
 	state    State
 	revision uint32
+	// commitDelay is the number of frames that each command waits for a leader.
+	commitDelay uint32
 }
 
 func parseTestShow(t testing.TB, text string) Show {
@@ -46,7 +48,7 @@ func newTestDesk(t *testing.T, showText string) *testDesk {
 
 func tryCommand[C, R any](d *testDesk, frame uint32, apply func(State, C, Stamp) (State, R, error), command C) (R, error) {
 	d.revision++
-	state, result, err := apply(d.state, command, Stamp{d.revision, frame})
+	state, result, err := apply(d.state, command, Stamp{d.revision, frame, frame - d.commitDelay})
 	if err == nil {
 		d.state = state
 	}
@@ -145,11 +147,52 @@ func TestDoublePressAndSecondOperatorFireOnce(t *testing.T) {
 	}
 }
 
+func TestDoublePressIsRecognisedAcrossAnElection(t *testing.T) {
+	d := newTestDesk(t, "name: Test\ncues:\n"+strings.Repeat("  - {effect: wave}\n", 9))
+	for _, press := range []struct {
+		issueFrame, startFrame uint32
+		isRepeat               bool
+	}{
+		{100, 100, false},
+		{108, 130, true}, // Made with the first, and delayed.
+		{92, 131, true},  // Made just before the first, at another hub.
+		{109, 140, false},
+		{139, 141, true}, // Made a second after a press that was delayed.
+	} {
+		d.commitDelay = press.startFrame - press.issueFrame
+		if status := applyCommand(d, press.startFrame, State.Go, GoRequest{}); status.IsRepeat != press.isRepeat {
+			t.Errorf("%+v gave %+v", press, status)
+		}
+	}
+	d.commitDelay = 0
+	applyCommand(d, 200, State.GoTo, GoToRequest{Number: "5"})
+	applyCommand(d, 300, State.Back, BackRequest{})
+	d.commitDelay = 25
+	applyCommand(d, 330, State.Back, BackRequest{})
+	d.expectPosition("4", "5", 0)
+}
+
+func TestSecondOperatorGoesBackOnce(t *testing.T) {
+	d := newTestDesk(t, testShow)
+	applyCommand(d, 100, State.GoTo, GoToRequest{Number: "5"})
+	applyCommand(d, 200, State.Back, BackRequest{"5"})
+	if status := applyCommand(d, 300, State.Back, BackRequest{"5"}); !status.IsRepeat {
+		t.Errorf("the second BACK from cue 5 gave %+v, expected a repeat", status)
+	}
+	applyCommand(d, 400, State.Back, BackRequest{"4"})
+	d.expectPosition("3", "4", 0)
+
+	// Cue 3 has a follow, as if a loop had returned to it while the operator still saw cue 4.
+	applyCommand(d, 500, State.GoTo, GoToRequest{Number: "3"})
+	applyCommand(d, 510, State.Back, BackRequest{"4"})
+	d.expectPosition("2", "3", 0)
+}
+
 func TestBackAndGoToRestoreTheCompleteLook(t *testing.T) {
 	d := newTestDesk(t, testShow)
 	applyCommand(d, 100, State.GoTo, GoToRequest{Number: "4"})
-	applyCommand(d, 110, State.Back, struct{}{})
-	applyCommand(d, 112, State.Back, struct{}{}) // A double press.
+	applyCommand(d, 110, State.Back, BackRequest{})
+	applyCommand(d, 112, State.Back, BackRequest{}) // A double press.
 	d.expectOutput(125, "rainbow@100/256 wave+solid+sparkle@110/128")
 	d.expectOutput(140, "wave+solid+sparkle@110/256")
 	d.expectPosition("3", "4", 0)
@@ -281,7 +324,7 @@ func TestSnapshotAtAnyPointChangesNothing(t *testing.T) {
 			for _, d := range []*testDesk{running, restored} {
 				_, _ = [...]func() (any, error){ // A refusal is one more outcome on which both must agree.
 					func() (any, error) { return tryCommand(d, frame, State.Go, GoRequest{}) },
-					func() (any, error) { return tryCommand(d, frame, State.Back, struct{}{}) },
+					func() (any, error) { return tryCommand(d, frame, State.Back, BackRequest{}) },
 					func() (any, error) { return tryCommand(d, frame, State.Stop, struct{}{}) },
 					func() (any, error) { return tryCommand(d, frame, State.GoTo, GoToRequest{Number: number}) },
 					func() (any, error) { return tryCommand(d, frame, State.Follow, d.state.GetStatus().FollowFrame) },

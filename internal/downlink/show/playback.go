@@ -23,7 +23,7 @@ type Playback struct {
 	*control.Section[State]
 
 	Go           Submitter[GoRequest, Status]
-	Back         Submitter[struct{}, Status]
+	Back         Submitter[BackRequest, Status]
 	Stop         Submitter[struct{}, Status]
 	GoTo         Submitter[GoToRequest, Status]
 	SetMaster    Submitter[MasterRequest, Status]
@@ -69,7 +69,7 @@ func newSubmitter[C, R any](section *control.Section[State], kind string, apply 
 			return state, zero, fmt.Errorf("the leader's venue clock is not synchronised: %w", control.ErrTryAgain)
 		}
 		earliest := meta.ReceivedAt + radio.VenueTime(CueDelay)
-		return apply(state, command, Stamp{Revision: uint32(meta.Index), StartFrame: radio.GetFrameAt(earliest-1) + 1})
+		return apply(state, command, Stamp{Revision: uint32(meta.Index), StartFrame: radio.GetFrameAt(earliest-1) + 1, IssueFrame: radio.GetFrameAt(meta.IssuedAt)})
 	}).Submit
 }
 

@@ -102,6 +102,8 @@ func (t *Timeline) isSuperseded(index int) bool {
 type Stamp struct {
 	Revision   uint32
 	StartFrame uint32
+	// IssueFrame is the frame at which a hub first got the command. An election delays only StartFrame.
+	IssueFrame uint32
 }
 
 // withChange returns a timeline with one more entry: a shallow copy of the newest, edited by change.

@@ -22,10 +22,10 @@ func listCueIDs(cues []ActiveCue) (ids []uint64) {
 
 func TestRevisionsAndBoundaries(t *testing.T) {
 	timeline := new(Timeline).
-		WithCue(Stamp{5, 100}, newTestCue(1), 0).
-		WithCue(Stamp{7, 110}, newTestCue(2), 0).
-		WithBlackout(Stamp{8, 109}, true). // From a leader whose clock is behind.
-		WithBlackout(Stamp{9, 120}, false)
+		WithCue(Stamp{Revision: 5, StartFrame: 100}, newTestCue(1), 0).
+		WithCue(Stamp{Revision: 7, StartFrame: 110}, newTestCue(2), 0).
+		WithBlackout(Stamp{Revision: 8, StartFrame: 109}, true). // From a leader whose clock is behind.
+		WithBlackout(Stamp{Revision: 9, StartFrame: 120}, false)
 	for frame, expected := range map[uint32]uint32{99: 0, 100: 5, 109: 5, 110: 8, 119: 8, 120: 9} {
 		if revision := timeline.GetRevision(frame); revision != expected {
 			t.Errorf("revision of frame %d = %d, expected %d", frame, revision, expected)
@@ -48,7 +48,7 @@ func TestTimelineIsBoundedAndKeepsRecentFrames(t *testing.T) {
 		for revision := uint32(1); revision < 2*maxEntryCount; revision++ {
 			frame += random.Uint32N(maxStep + 1)
 			previous, previousEntries := timeline, slices.Clone(timeline.Entries)
-			timeline = timeline.WithBlackout(Stamp{revision, frame}, revision%2 == 0)
+			timeline = timeline.WithBlackout(Stamp{Revision: revision, StartFrame: frame}, revision%2 == 0)
 			revisions[frame] = revision
 			if revision%100 == 0 && !reflect.DeepEqual(previous.Entries, previousEntries) {
 				t.Fatal("a change modified the previous timeline")
@@ -81,7 +81,7 @@ func TestOnlyVisibleCuesStayActive(t *testing.T) {
 		{newTestCue(7, "B"), 0, []uint64{5, 6, 7}},
 		{newTestCue(8), 0, []uint64{8}},
 	} {
-		timeline = timeline.WithCue(Stamp{uint32(index + 1), uint32(10 * index)}, step.cue, step.fadeFrameCount)
+		timeline = timeline.WithCue(Stamp{Revision: uint32(index + 1), StartFrame: uint32(10 * index)}, step.cue, step.fadeFrameCount)
 		if ids := listCueIDs(timeline.GetNewestEntry().Cues); !slices.Equal(ids, step.expected) {
 			t.Errorf("active cues after cue %d = %v, expected %v", step.cue.ID, ids, step.expected)
 		}
@@ -89,7 +89,7 @@ func TestOnlyVisibleCuesStayActive(t *testing.T) {
 }
 
 func TestMasterFadeIsRedirectedWithoutAJump(t *testing.T) {
-	timeline := new(Timeline).WithMaster(Stamp{1, 100}, 0, 100).WithMaster(Stamp{2, 150}, FullLevel, 10)
+	timeline := new(Timeline).WithMaster(Stamp{Revision: 1, StartFrame: 100}, 0, 100).WithMaster(Stamp{Revision: 2, StartFrame: 150}, FullLevel, 10)
 	for frame, expected := range map[uint32]Level{99: 256, 125: 192, 150: 128, 155: 192, 160: 256} {
 		if level := timeline.GetEntry(frame).Master.GetLevel(frame); level != expected {
 			t.Errorf("master at frame %d = %d, expected %d", frame, level, expected)
@@ -98,9 +98,9 @@ func TestMasterFadeIsRedirectedWithoutAJump(t *testing.T) {
 }
 
 func TestManyFadesDoNotEvictASectionCue(t *testing.T) {
-	timeline := new(Timeline).WithCue(Stamp{1, 0}, newTestCue(1), 0).WithCue(Stamp{2, 0}, newTestCue(2, "A"), 0)
+	timeline := new(Timeline).WithCue(Stamp{Revision: 1, StartFrame: 0}, newTestCue(1), 0).WithCue(Stamp{Revision: 2, StartFrame: 0}, newTestCue(2, "A"), 0)
 	for id := uint32(3); id < 100; id++ {
-		timeline = timeline.WithCue(Stamp{id, id}, newTestCue(uint64(id)), 10_000)
+		timeline = timeline.WithCue(Stamp{Revision: id, StartFrame: id}, newTestCue(uint64(id)), 10_000)
 	}
 	if ids := listCueIDs(timeline.GetNewestEntry().Cues); len(ids) != MaxWholeVenueLayerCount+1 || ids[0] != 1 || ids[1] != 2 || ids[len(ids)-1] != 99 {
 		t.Errorf("active cues = %v", ids)

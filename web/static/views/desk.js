@@ -1,18 +1,38 @@
 // GO, BACK, stop, the grand master and blackout, which are visible in every view.
 
-import { runAction } from "../lib/actions.js";
+import { runAction, showNotice } from "../lib/actions.js";
 import { getElement, setText } from "../lib/dom.js";
 import { frameRate } from "../lib/format.js";
-import { playback, sendPlaybackCommand, view } from "./state.js";
+import { playback, sendPlaybackCommand, show, view } from "./state.js";
 
+const defaultMinGoIntervalSeconds = 0.3;
 const master = getElement("master", HTMLInputElement);
 let isSendingMaster = false;
+let lastPress = { name: "", pressedAt: 0 };
 
-// The hub ignores a GO for a cue that has just fired, so a double press or a second operator cannot skip one.
-const go = () => sendPlaybackCommand("POST", "go", { expected_next: playback.get()?.next?.number });
-const back = () => sendPlaybackCommand("POST", "back", {});
-const stop = () => sendPlaybackCommand("POST", "stop", {});
-const switchBlackout = () => sendPlaybackCommand("PUT", "blackout", { on: !playback.get()?.blackout });
+/**
+ * Sends a press, unless it doubles the previous one. The hubs check that too, but cannot tell how long a stalled hub or network has delayed it.
+ * @param {"go" | "back" | "stop"} name @param {number} pressedAt in milliseconds @param {object} body
+ */
+async function sendPress(name, pressedAt, body) {
+  const intervalMs = 1000 * (show.get()?.min_go_interval ?? defaultMinGoIntervalSeconds);
+  if (name !== "stop" && name === lastPress.name && pressedAt - lastPress.pressedAt < intervalMs) {
+    return showNotice(`${name.toUpperCase()} was pressed twice, and the second press was ignored.`, "warning");
+  }
+  lastPress = { name, pressedAt };
+  await sendPlaybackCommand("POST", name, body);
+}
+
+/**
+ * The action of each button, by id. GO and BACK name the cue on the screen, so that a second operator cannot skip one.
+ * @type {Record<string, (event: Event) => Promise<void>>}
+ */
+const buttonActions = {
+  go: (event) => sendPress("go", event.timeStamp, { expected_next: playback.get()?.next?.number }),
+  back: (event) => sendPress("back", event.timeStamp, { expected_current: playback.get()?.current?.number }),
+  stop: (event) => sendPress("stop", event.timeStamp, {}),
+  blackout: () => sendPlaybackCommand("PUT", "blackout", { on: !playback.get()?.blackout }),
+};
 
 /** The id of the button that each key presses. @type {Record<string, string | undefined>} */
 const shortcuts = { " ": "go", "Shift+ ": "back", "Shift+S": "stop", "Shift+B": "blackout" };
@@ -63,15 +83,15 @@ function showPlayback(status) {
   if (!isSendingMaster && !master.matches(":active")) master.valueAsNumber = Math.round(status.master * 100);
 }
 
-for (const [id, action] of Object.entries({ go, back, stop, blackout: switchBlackout })) {
-  getElement(id).addEventListener("click", () => runAction(action));
+for (const [id, action] of Object.entries(buttonActions)) {
+  getElement(id).addEventListener("click", (event) => runAction(() => action(event)));
 }
 master.addEventListener("input", () => runAction(sendMaster));
 addEventListener("keydown", (event) => {
   const id = findShortcut(event);
   if (!id) return;
   event.preventDefault();
-  if (!event.repeat) getElement(id).click();
+  if (!event.repeat && !getElement(id, HTMLButtonElement).disabled) runAction(() => buttonActions[id](event));
 });
 // Releasing the space bar would otherwise also press whichever button has the focus.
 addEventListener("keyup", (event) => findShortcut(event) && event.preventDefault());

@@ -32,8 +32,8 @@ export async function sendPlaybackCommand(method, name, body) {
     /** @type {API.Playback} */
     const status = await sendCommand(method, `/v1/playback/${name}`, body);
     playback.set(status);
-    // The text must not suggest that the first press failed, or the operator would press again and skip a cue.
-    if (status.repeated) showNotice(`An extra ${name.toUpperCase()} was ignored, because a cue had just started.`, "warning");
+    // The text must not suggest a failure, or the operator would press again and skip a cue.
+    if (status.repeated) showNotice(`${name.toUpperCase()} had already taken effect, so this press was ignored.`, "warning");
   } catch (error) {
     throw new Error(`${name.toUpperCase()}: ${formatError(error)}`, { cause: error });
   } finally {

@@ -1,0 +1,69 @@
+package e2e
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/serinth-live/serinth/client"
+	"github.com/serinth-live/serinth/internal/sim/simtest"
+)
+
+// guardInterval is long enough for two presses on a loaded machine, and shorter than a command's timeout.
+const guardInterval = 3 * time.Second
+
+func startGuardedShow(t *testing.T) *simtest.Cluster {
+	cluster := simtest.StartCluster(t, simtest.SmallScenario)
+	text := "name: Guarded\nmin_go_interval: " + guardInterval.String() + "\ncues:\n" + strings.Repeat("  - {effect: wave}\n", 9)
+	runCommand := newCommandRunner(t, cluster)
+	runCommand(0, "version 1", "show load "+simtest.WriteFile(t, "show.yaml", text))
+	runCommand(0, "Show", "show goto 5")
+	return cluster
+}
+
+func expectCurrentCue(t *testing.T, cluster *simtest.Cluster, expected string) {
+	t.Helper()
+	if playback, err := cluster.API.GetPlayback(t.Context()); err != nil || playback.Current.Number != expected {
+		t.Fatalf("the current cue is %+v with error %v, expected number %s", playback.Current, err, expected)
+	}
+}
+
+func TestDoublePressFiresOnceIfTheSecondWaitsForALeader(t *testing.T) {
+	cluster := startGuardedShow(t)
+	state, err := cluster.API.GetCluster(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	hubs := []string{"hub/0", "hub/1", "hub/2"}
+	followerIndex := slices.IndexFunc(hubs, func(name string) bool { return name != state.Leader })
+	pressGo := func() (playback client.Playback) {
+		request := client.Request{Method: http.MethodPost, Path: "/v1/playback/go", Body: struct{}{}}
+		if err := cluster.API.ForHub(followerIndex).Do(t.Context(), request, &playback); err != nil {
+			t.Fatal(err)
+		}
+		return playback
+	}
+	pressGo()
+	time.AfterFunc(guardInterval, pauseNodes(t, cluster, slices.Delete(hubs, followerIndex, followerIndex+1)...))
+	if playback := pressGo(); !playback.IsRepeat {
+		t.Errorf("the second GO gave %+v, expected a repeat", playback)
+	}
+	expectCurrentCue(t, cluster, "6")
+}
+
+func TestConsoleDoublePressFiresOnceIfNoHubGetsTheSecondInTime(t *testing.T) {
+	findChromium(t)
+	cluster := startGuardedShow(t)
+	page := openPage(t, cluster.World.Cluster.Hubs[0].APIURL()+"/#token="+cluster.World.APIToken)
+	page.waitForText("#current-number", "5")
+	page.recordWarnings()
+	page.click("#back")
+	page.waitForText("#current-number", "4")
+	resume := pauseNodes(t, cluster, "hub/0", "hub/1", "hub/2")
+	page.click("#back")
+	page.expectWarnings("BACK was pressed twice")
+	resume()
+	expectCurrentCue(t, cluster, "4")
+}

@@ -1,0 +1,37 @@
+# A double press with an election in between
+
+## Problem
+
+A reviewer clicked Back twice in the console, 157 ms apart, and paused the leader between the clicks. In 4 of 12 runs the show went back two cues. The guard compared the times at which
+the *leader* received the presses, and the election had moved the second past 0.3 s. The promise that a double press fires one cue was broken by a single fault.
+
+GO had the same fault, and `expected_next` did not cover it: the first press is confirmed in 10 ms, so the second names the new next cue. A test that takes the quorum away between two GOs skipped a cue on its first run.
+OSC buttons and the DMX GO channel name no cue at all. The audit had missed this, because its operators always name a cue and never press twice.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| `expected_current` for BACK | Not enough, for the reason that `expected_next` is not. Added for a second operator whose screen is behind |
+| Compare the times at which the presses reached *any* hub | Chosen. It covers the API, the command line, OSC and DMX without a change to any sender |
+| Compare only those times | Rejected. An operator who sees nothing for a second presses again, and both would then fire together. A press is ignored if either pair of times is close |
+| A header with the age of a hedged request | Rejected. It misses a hub that stalls for less than the hedge delay and then answers |
+| The sender's own timestamp in the request | Rejected. Senders' clocks differ, and a retry with `--key` would have another body |
+| The console times its own presses | Added. It is the only place that knows when the key went down. It repeats the default of 0.3 s in JavaScript |
+
+Each control entry now carries `issued_at`, the submitting hub's venue time. Desk input passes the time at which the datagram arrived, since its commands wait in a queue behind each other.
+An entry without the field uses the leader's time, so existing logs replay as before. No format has been released, so the version stays at 1.
+
+A mismatch of `expected_current` is never a conflict, unlike one of `expected_next`. In a chain of fast follows the screen is often one cue behind, and BACK must still be able to end the chain.
+
+## What remains
+
+A script that names no cue, and whose second request is held up on its way to a hub, fires twice. No hub can tell that from two deliberate presses.
+
+## Other tests that the review corrected
+
+| Test | Fault | Change |
+|---|---|---|
+| `TestLearnerStartsEvacuationWithoutVoters`, `TestShowWithMediaSurvivesTheLossOfTheLeader` | `Inject` returns 100 ms before its fault, so the command under test ran while the hub was still alive | They wait for the exit. Both still pass |
+| `TestRebuildFromAnOldDiskPassesWhatTheBandsHaveSeen` | It assumed that hub/0 had a cue that only a majority must have | It reads from hub/0 first |
+| The UDP group's, the crowd's and the console's input test | They picked ports that something else could take; the crowd's drew one twice in 45 of 50,000 trials | A retry outside the simulator's range, a reservation, and a loopback address of its own |
