@@ -129,9 +129,7 @@ func expectStreamedFrame(t *testing.T, cluster *simtest.Cluster) {
 
 func TestLearnerStartsEvacuationWithoutVoters(t *testing.T) {
 	cluster := simtest.StartCluster(t, simtest.SmallScenario+"cluster: {hub_count: 2, voter_count: 1, aggregator_count: 1}\n")
-	if _, err := cluster.Inject(t.Context(), scenario.Event{Action: scenario.ActionKill, Targets: scenario.Targets{"hub/0"}, Disk: scenario.DiskKeep}); err != nil {
-		t.Fatal(err)
-	}
+	injectKill(t, cluster, scenario.Event{Targets: scenario.Targets{"hub/0"}, Disk: scenario.DiskKeep})
 	runCommand := newCommandRunner(t, cluster)
 	runCommand(0, "is ON", "evacuation start")
 	waitForBandColors(t, cluster, func(int) []byte { return whiteRGB })

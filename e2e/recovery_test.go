@@ -72,6 +72,10 @@ func TestRebuildFromAnOldDiskPassesWhatTheBandsHaveSeen(t *testing.T) {
 	c := startChangingCluster(t)
 	servers, survivors := []config.Name{"hub/0", "hub/1", "hub/2", "aggregator/0", "aggregator/1", "aggregator/2"}, []config.Name{"hub/0", "aggregator/0"}
 	c.showColor([3]byte{255, 0, 0})
+	simtest.WaitUntil(t, func(ctx context.Context) error { // Only a majority need have the cue until hub/0 has answered a linearizable read.
+		_, err := c.hubs.ForHub(0).GetPlayback(ctx)
+		return err
+	})
 	c.readTotals(client.CurrentEvent, 500)
 	c.killNodes(servers...)
 	startOldDisks := c.copyDisks(survivors...)

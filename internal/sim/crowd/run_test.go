@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,18 +14,20 @@ import (
 
 	"github.com/serinth-live/serinth/internal/config"
 	"github.com/serinth-live/serinth/internal/platform"
+	"github.com/serinth-live/serinth/internal/sim/placement"
 	"github.com/serinth-live/serinth/internal/sim/radiolink"
 	"github.com/serinth-live/serinth/internal/sim/world"
 	"github.com/serinth-live/serinth/radio"
 )
 
-func findFreeAddress(t *testing.T) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+func reserveAddress(t *testing.T) string {
+	var reservation placement.Reservation
+	port, err := reservation.Allocate(placement.Loopback)
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer listener.Close()
-	return listener.Addr().String()
+	t.Cleanup(func() { reservation.Close() })
+	return net.JoinHostPort(placement.Loopback, strconv.Itoa(port))
 }
 
 // TestCrowdsOverSockets latches the evacuation look, which needs no clock and so no timely scheduling.
@@ -40,7 +43,7 @@ func TestCrowdsOverSockets(t *testing.T) {
 	v.Seats[emptySeat].BandID = 0
 	var addresses []string
 	for index, tiles := range [][2]int{{0, 1}, {1, len(tiling.Tiles)}} {
-		member := config.Member{Name: config.NewName(config.RoleCrowd, index), Address: findFreeAddress(t), APIAddress: findFreeAddress(t)}
+		member := config.Member{Name: config.NewName(config.RoleCrowd, index), Address: reserveAddress(t), APIAddress: reserveAddress(t)}
 		w.Crowds = append(w.Crowds, world.Crowd{Member: member, FirstTile: tiles[0], EndTile: tiles[1], Gateways: []int{0}})
 		addresses = append(addresses, member.Address)
 	}

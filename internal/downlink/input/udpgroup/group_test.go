@@ -2,6 +2,7 @@ package udpgroup
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -17,16 +18,19 @@ const (
 	sacnPacketSize = 638
 )
 
-// openGroup opens a group on a random port.
+// openGroup opens a group on a random free port, above those that the simulator reserves for its nodes.
 func openGroup(t *testing.T, host string, options Options) *Group {
 	t.Helper()
-	options.Address = netip.AddrPortFrom(netip.MustParseAddr(host), uint16(10000+rand.IntN(20000)))
-	group, err := Open(options)
-	if err != nil {
-		t.Fatal(err)
+	for {
+		options.Address = netip.AddrPortFrom(netip.MustParseAddr(host), uint16(20000+rand.IntN(10000)))
+		group, err := Open(options)
+		if err == nil {
+			t.Cleanup(group.Close)
+			return group
+		} else if !errors.Is(err, unix.EADDRINUSE) {
+			t.Fatal(err)
+		}
 	}
-	t.Cleanup(group.Close)
-	return group
 }
 
 // openSender returns a socket whose multicast and broadcast datagrams stay on the loopback interface.
