@@ -268,3 +268,45 @@ At 7193a46, with the earlier plans, on nine machines of 4 cores with an MTU of 6
 |---|---|
 | Seven single faults: power loss, both kinds of partition, delay, a slow disk and a pause | No violation in 27,963 operations |
 | Eleven overlapping faults, two of them a power loss of all hub machines | No violation in 27,797 operations. Lag is not checked, since it is promised for one fault |
+
+## The fifth check, at ead8259
+
+A fifth model that wrote none of the product tried to break the [fix for the double press](double-press.md), read every change since 461c024, and repeated the audit. All runs were on 14 cores of one machine, at a load average of 6 to 59.
+
+| | Finding | Needed | Evidence |
+|---|---|---|---|
+| 17 | A hedged press keeps the issue time of whichever copy commits first, not of the first that reached a hub. The new leader's own copy is 75 or 150 ms later | A paused leader, and a client whose first hub is not the next leader | The Go client fired twice in 47 of 87 trials. Without hedging, 0 of 64 |
+| 18 | An input hub that is paused between its readings of the venue clock and the wall clock dates the waiting datagrams too early by the pause. Its copy of a press is not paired, and fires | One pause, within a very short window | 2 of 1,426 OSC trials. In the one that was traced, the copy was 850 ms early after a pause of 849 ms. With 3 ms of sleep between the readings, a *single* press fired twice in 15 of 60 trials, and in 16 of 61 at 461c024 |
+| 19 | Two BACKs with the same `expected_current` both fire if the show is ahead of that cue, or if that cue is not in the show. `docs/promises.md` says that one does | No fault | From cue 7, `show back --expect 5` fired three times |
+
+### Double presses
+
+The presses were 100 to 250 ms apart and named no cue, except in the console. Between them the leader, the receiving hub or the clock master was killed or paused.
+The last two columns pause the leader 15 ms before the second press, at gaps of 160 to 260 ms.
+
+| Sender | Fired twice | Cause | Leader paused, 461c024 | Leader paused, ead8259 |
+|---|---|---|---|---|
+| Console, mouse | 0 of 94 | | 42 of 43 | 0 of 44 |
+| Console, keyboard | 0 of 93 | | | |
+| DMX GO channel | 0 of 94 | | 43 of 44 | 0 of 45 |
+| OSC | 1 of 94 | Probably 18 | 43 of 44 | 0 of 42 |
+| HTTP to one hub | 27 of 95 | That hub was paused, which is the documented limit | 43 of 44 | 0 of 64 |
+| Go client | 8 of 95 | Its first hub was paused, and the hedge delay crossed the interval | | 47 of 87 |
+| Command line | 7 of 94 | The same in six; a killed leader in one | | |
+
+On a healthy cluster, all 880 deliberate presses fired: 340 and 400 ms apart by default, and faster with `min_go_interval` at 0.1 and 0. BACK ended 30 of 30 chains of follows.
+Stop, blackout and the shortcuts behaved as at 461c024. A log of 20,000 entries in the old format gave the same statuses in both versions, also through an old snapshot.
+
+### Changes to tests
+
+Every changed test is as strict as before, or stricter. The default build of `internal/uplink/forward` passes its tests of 461c024, and gives the same trace on the simulated bottleneck.
+With the tag `adaptivewindow`, two tests of the fixed window fail.
+
+Of 30 mutations, 9 survived. Five now have tests: two of the issue time in `input.Service`, and three in `show.State`. Four in the console survive its two tests of the desk:
+GO without `expected_next`, a guard that ignores the show's `min_go_interval`, a guard that includes Stop, and a shortcut for a disabled button.
+
+### Runs
+
+| Runs | Result |
+|---|---|
+| single 221; overlap 222; hubs 223; aggregators 224 | No violation in 103,171 operations and 292 node faults. The audit never presses twice, so it cannot see findings 17 to 19 |
