@@ -80,10 +80,22 @@ func (l *listener) setLayout(current *layout) {
 	l.layout = current
 }
 
+// readClocks returns a venue time and a wall time of the same instant. A pause between the two would
+// misdate the waiting datagrams by its length, and a press would then fire again instead of pairing with its copy.
+func (s *Service) readClocks() (venueclock.Reading, time.Time) {
+	const maxSkew = time.Millisecond
+	for {
+		before := time.Now()
+		if reading, now := s.clock.Read(), time.Now(); now.Sub(before) <= maxSkew {
+			return reading, now
+		}
+	}
+}
+
 // poll handles what has arrived, takes a sample if one is due, and returns the time until the next poll.
 // It cuts off at the exact sample time, so both input hubs see the same datagrams however late their timers are.
 func (l *listener) poll(rank int) time.Duration {
-	reading, now := l.service.clock.Read(), time.Now()
+	reading, now := l.service.readClocks()
 	frame, cutoff := getSampleFrame(reading.Time), reading.Time
 	isSampleDue := reading.IsSynchronized && frame > l.sampledFrame
 	if isSampleDue {

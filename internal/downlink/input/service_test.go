@@ -55,3 +55,24 @@ func TestQueuedPressIsTimedByItsDatagram(t *testing.T) {
 		}
 	}
 }
+
+// pausingClock follows the wall clock, and pauses the caller once after a reading.
+type pausingClock struct {
+	origin time.Time
+	pause  time.Duration
+}
+
+func (c *pausingClock) Read() venueclock.Reading {
+	reading := venueclock.Reading{Time: radio.VenueTime(time.Since(c.origin))}
+	time.Sleep(c.pause)
+	c.pause = 0
+	return reading
+}
+
+func TestPauseDoesNotSeparateVenueTimeFromWallTime(t *testing.T) {
+	clock := &pausingClock{time.Now(), 50 * time.Millisecond}
+	reading, now := (&Service{clock: clock}).readClocks()
+	if skew := now.Sub(clock.origin) - time.Duration(reading.Time); skew.Abs() > time.Millisecond {
+		t.Errorf("the venue time is %v older than the wall time, expected at most 1ms", skew)
+	}
+}
