@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strconv"
 	"time"
 )
 
@@ -82,10 +83,11 @@ type encodedRequest struct {
 	method, target string
 	header         http.Header
 	body           []byte
+	createdAt      time.Time
 }
 
 func (c *Client) encodeRequest(request Request) (encodedRequest, error) {
-	encoded := encodedRequest{method: cmp.Or(request.Method, http.MethodGet), target: request.Path, header: http.Header{}}
+	encoded := encodedRequest{method: cmp.Or(request.Method, http.MethodGet), target: request.Path, header: http.Header{}, createdAt: time.Now()}
 	if len(request.Query) > 0 {
 		encoded.target += "?" + request.Query.Encode()
 	}
@@ -113,6 +115,9 @@ func (c *Client) sendToHub(ctx context.Context, hub int, encoded encodedRequest)
 		return nil, err
 	}
 	request.Header = encoded.header.Clone()
+	if encoded.method != http.MethodGet {
+		request.Header.Set("Request-Age-Ms", strconv.FormatInt(time.Since(encoded.createdAt).Milliseconds(), 10))
+	}
 	response, err := c.httpClient.Do(request)
 	if err != nil || response.StatusCode/100 == 2 {
 		return response, err

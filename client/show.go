@@ -88,8 +88,7 @@ func (c *Client) Go(ctx context.Context, idempotencyKey, expectedNext string) (P
 	return c.sendPlaybackCommand(ctx, http.MethodPost, "go", idempotencyKey, map[string]any{"expected_next": expectedNext})
 }
 
-// Back restores the cue before the current one. If expectedCurrent is not empty, and the show has
-// already gone back from the cue of that number, it changes nothing.
+// Back restores the cue before the current one. If expectedCurrent is not empty, it goes back only from the cue of that number.
 func (c *Client) Back(ctx context.Context, idempotencyKey, expectedCurrent string) (Playback, error) {
 	return c.sendPlaybackCommand(ctx, http.MethodPost, "back", idempotencyKey, map[string]any{"expected_current": expectedCurrent})
 }

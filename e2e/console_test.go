@@ -177,20 +177,29 @@ func (s *consoleSession) runShowThroughHubCrash() {
 	s.click(`#cue-list [value="3"]`, "#go-to")
 	s.waitForColor([]byte{0, 0xff, 0})
 	s.waitForText("#current-label", "Logo")
-	// The page cannot update during the loop, so the second BACK is that of an operator whose screen is behind.
-	s.waitUntil(`() => {
-		const back = document.getElementById("back");
-		back.click();
-		for (const end = performance.now() + 500; performance.now() < end; );
-		back.click();
-		return true;
-	}`)
+	s.pressTwiceWithoutUpdate("back")
 	s.expectWarnings("GO was pressed twice", "BACK had already taken effect")
 	s.waitForColor([]byte{0, 0, 0xff})
-	expectCurrentCue(s.t, s.cluster, "2")
+	s.waitForText("#current-label", "Blue")
+	s.pressTwiceWithoutUpdate("go")
+	s.expectWarnings("GO was pressed twice", "BACK had already taken effect", "GO had already taken effect")
+	s.waitForText("#current-label", "Logo")
+	s.click("#back")
+	s.waitForText("#current-label", "Blue")
 	s.openView("health")
 	s.waitForText("#hubs", "down")
 	s.waitForText("#gateways", "gateway/2")
+}
+
+// pressTwiceWithoutUpdate blocks the page between two presses, so that the second is that of an operator whose screen is behind.
+func (s *consoleSession) pressTwiceWithoutUpdate(id string) {
+	s.waitUntil(`(id) => {
+		const button = document.getElementById(id);
+		button.click();
+		for (const end = performance.now() + 500; performance.now() < end; );
+		button.click();
+		return true;
+	}`, id)
 }
 
 // waitForMinGoInterval waits until the hubs no longer take a GO for a double press of the previous one. A failover can be shorter than that.

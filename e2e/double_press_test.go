@@ -53,6 +53,23 @@ func TestDoublePressFiresOnceIfTheSecondWaitsForALeader(t *testing.T) {
 	expectCurrentCue(t, cluster, "6")
 }
 
+func TestDoublePressFiresOnceIfTheSecondIsHedged(t *testing.T) {
+	cluster := startGuardedShow(t)
+	hubs := cluster.World.Cluster.Hubs
+	api, err := client.New(client.Options{URLs: []string{hubs[0].APIURL(), hubs[1].APIURL()}, Token: cluster.World.APIToken, HedgeDelay: guardInterval, Timeout: simtest.Timeout})
+	if err == nil {
+		_, err = api.Go(t.Context(), "", "")
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer pauseNodes(t, cluster, "hub/0")()
+	if playback, err := api.Go(t.Context(), "", ""); err != nil || !playback.IsRepeat {
+		t.Errorf("the second GO gave %+v with error %v, expected a repeat", playback, err)
+	}
+	expectCurrentCue(t, cluster, "6")
+}
+
 func TestConsoleDoublePressFiresOnceIfNoHubGetsTheSecondInTime(t *testing.T) {
 	findChromium(t)
 	cluster := startGuardedShow(t)
@@ -62,6 +79,7 @@ func TestConsoleDoublePressFiresOnceIfNoHubGetsTheSecondInTime(t *testing.T) {
 	page.click("#back")
 	page.waitForText("#current-number", "4")
 	resume := pauseNodes(t, cluster, "hub/0", "hub/1", "hub/2")
+	time.Sleep(500 * time.Millisecond) // Beyond the default interval, and within the show's.
 	page.click("#back")
 	page.expectWarnings("BACK was pressed twice")
 	resume()

@@ -15,18 +15,26 @@ OSC buttons and the DMX GO channel name no cue at all. The audit had missed this
 | `expected_current` for BACK | Not enough, for the reason that `expected_next` is not. Added for a second operator whose screen is behind |
 | Compare the times at which the presses reached *any* hub | Chosen. It covers the API, the command line, OSC and DMX without a change to any sender |
 | Compare only those times | Rejected. An operator who sees nothing for a second presses again, and both would then fire together. A press is ignored if either pair of times is close |
-| A header with the age of a hedged request | Rejected. It misses a hub that stalls for less than the hedge delay and then answers |
+| A header with the age of a hedged request | Rejected at first, because it misses a hub that stalls for less than the hedge delay and then answers. That was wrong: see below |
 | The sender's own timestamp in the request | Rejected. Senders' clocks differ, and a retry with `--key` would have another body |
 | The console times its own presses | Added. It is the only place that knows when the key went down. It repeats the default of 0.3 s in JavaScript |
 
 Each control entry now carries `issued_at`, the submitting hub's venue time. Desk input passes the time at which the datagram arrived, since its commands wait in a queue behind each other.
 An entry without the field uses the leader's time, so existing logs replay as before. No format has been released, so the version stays at 1.
 
-A mismatch of `expected_current` is never a conflict, unlike one of `expected_next`. In a chain of fast follows the screen is often one cue behind, and BACK must still be able to end the chain.
+## The first fix was not enough
+
+The [fifth check](promise-check.md#the-fifth-check-at-ead8259) pressed twice through every interface on real clusters, and found three more ways to fire twice.
+
+| Finding | Cause | Change |
+|---|---|---|
+| 17. The Go client fired twice in 47 of 87 trials with a paused leader | Each hedged copy got its own issue time, and the new leader's copy, 75 or 150 ms younger, committed first. My test had used a single hub | The client sends `Request-Age-Ms` with every attempt, and the hub subtracts it |
+| 18. A single OSC press fired twice, 2 times in 1,426. This fault was older than the fix | The listener read the venue clock and then the wall clock. A pause between the two misdated its copy, which then did not pair with the other hub's | It repeats both readings if they took over 1 ms |
+| 19. `back --expect 5` fired three times from cue 7 | I had made a mismatch of `expected_current` harmless unless the show had gone back, so that a screen that is behind could still end a chain of follows | A mismatch never fires, as for GO. The console leaves the field out while a follow is pending |
 
 ## What remains
 
-A script that names no cue, and whose second request is held up on its way to a hub, fires twice. No hub can tell that from two deliberate presses.
+A script that names no cue, and whose second request is held up in the network or in the socket of a paused hub, fires twice. No hub can tell that from two deliberate presses.
 
 ## Other tests that the review corrected
 

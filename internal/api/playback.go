@@ -2,7 +2,9 @@ package api
 
 import (
 	"context"
+	"time"
 
+	"github.com/serinth-live/serinth/internal/control"
 	"github.com/serinth-live/serinth/internal/downlink/render"
 	"github.com/serinth-live/serinth/internal/downlink/show"
 	"github.com/serinth-live/serinth/internal/venueclock"
@@ -55,10 +57,14 @@ func addControl[C any](o playbackOperations, operation Operation, submit show.Su
 func addButton[C any](o playbackOperations, operation Operation, submit show.Submitter[C, show.Status]) {
 	Register(o.server, operation, func(ctx context.Context, input *struct {
 		Idempotent
-		Body *C
+		AgeMS uint32 `header:"Request-Age-Ms" doc:"Milliseconds since the request's first attempt, so that a retry of a double press is still recognised as one"`
+		Body  *C
 	}) (*Response[PlaybackStatus], error) {
 		if input.Body == nil {
 			input.Body = new(C)
+		}
+		if reading := o.clock.Read(); reading.IsSynchronized {
+			ctx = control.WithIssueTime(ctx, reading.Time.Add(-time.Duration(input.AgeMS)*time.Millisecond))
 		}
 		return o.describeStatus(submit(ctx, input.IdempotencyKey, *input.Body))
 	})

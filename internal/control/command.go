@@ -20,14 +20,14 @@ type Meta struct {
 	ReceivedAt radio.VenueTime
 	// Epoch is the clock epoch of ReceivedAt, or 0 if the leader's clock was not synchronised.
 	Epoch uint32
-	// IssuedAt is the venue time at which the submitting hub got the command, before any wait for a leader.
+	// IssuedAt is the venue time at which the submitting hub got the command, before any wait for a leader, or that of [WithIssueTime].
 	// It equals ReceivedAt if that hub's clock was not synchronised.
 	IssuedAt radio.VenueTime
 }
 
 type issueTimeKey struct{}
 
-// WithIssueTime sets [Meta.IssuedAt] for the commands submitted with the returned context, which have waited in a queue since issuedAt.
+// WithIssueTime sets [Meta.IssuedAt] for the commands submitted with the returned context, which have been queued or retried since issuedAt.
 func WithIssueTime(ctx context.Context, issuedAt radio.VenueTime) context.Context {
 	return context.WithValue(ctx, issueTimeKey{}, issuedAt)
 }

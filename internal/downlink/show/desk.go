@@ -47,6 +47,14 @@ func (s State) getNumber(index int) string {
 	return s.Show.Cues[index].Number
 }
 
+// getNumberAfterCurrent returns the cue from which BACK leads to the current one, or "". Unlike Position.Next, it ignores jumps.
+func (s State) getNumberAfterCurrent() string {
+	if index := s.findCurrent(); index >= 0 && index+1 < len(s.Show.Cues) {
+		return s.getNumber(index + 1)
+	}
+	return ""
+}
+
 // GetFollowFrame returns the frame at which the next cue starts by itself, if it does.
 func (s State) GetFollowFrame() (frame uint32, isPending bool) {
 	if wait := s.Position.Wait; wait != nil && !wait.IsPaused {
@@ -114,15 +122,18 @@ func (s State) Go(request GoRequest, stamp Stamp) (State, Status, error) {
 
 // BackRequest is the argument of BACK.
 type BackRequest struct {
-	ExpectedCurrent string `json:"expected_current,omitempty" doc:"The current cue as the operator saw it. If the show has gone back from that cue since, nothing happens."`
+	ExpectedCurrent string `json:"expected_current,omitempty" doc:"The current cue as the operator saw it. If someone has just gone back from that cue, nothing happens; if another is current, the status is 409."`
 }
 
 // Back restores the complete look of the cue before the current one, and starts no follow.
 func (s State) Back(request BackRequest, stamp Stamp) (State, Status, error) {
-	// During a wait the position has moved by itself, perhaps round a loop, and BACK must be able to end that.
-	hasGoneBack := s.Position.Wait == nil && s.findCurrent() < s.Show.FindCue(request.ExpectedCurrent)
-	if hasGoneBack || s.isDoublePress("back", stamp) {
+	expected := NormalizeText(request.ExpectedCurrent)
+	isExpected := expected == "" || expected == s.Position.Current
+	switch {
+	case s.isDoublePress("back", stamp), !isExpected && s.Position.LastPress == "back" && expected == s.getNumberAfterCurrent():
 		return s.ignoreRepeat()
+	case !isExpected:
+		return State{}, Status{}, fmt.Errorf("the current cue is %q, not %.40q: %w", s.Position.Current, expected, control.ErrConflict)
 	}
 	index := s.findCurrent() - 1
 	if s.Position.Current != "" && s.findCurrent() < 0 { // The current cue was deleted.

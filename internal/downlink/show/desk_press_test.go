@@ -3,6 +3,8 @@ package show
 import (
 	"strings"
 	"testing"
+
+	"github.com/serinth-live/serinth/internal/control"
 )
 
 func newManualDesk(t *testing.T) *testDesk {
@@ -27,9 +29,44 @@ func TestPressIssuedLongBeforeThePreviousOneFires(t *testing.T) {
 	d.expectPosition("2", "3", 0)
 }
 
-func TestBackWorksIfTheShowIsAheadOfTheScreen(t *testing.T) {
+func TestDoublePressIsRecognisedAcrossAnElection(t *testing.T) {
 	d := newManualDesk(t)
-	applyCommand(d, 100, State.GoTo, GoToRequest{Number: "6"})
-	applyCommand(d, 200, State.Back, BackRequest{ExpectedCurrent: "5"})
-	d.expectPosition("5", "6", 0)
+	for _, press := range []struct {
+		issueFrame, startFrame uint32
+		isRepeat               bool
+	}{
+		{100, 100, false},
+		{108, 130, true}, // Made with the first, and delayed.
+		{92, 131, true},  // Made just before the first, at another hub.
+		{109, 140, false},
+		{139, 141, true}, // Made a second after a press that was delayed.
+	} {
+		d.commitDelay = press.startFrame - press.issueFrame
+		if status := applyCommand(d, press.startFrame, State.Go, GoRequest{}); status.IsRepeat != press.isRepeat {
+			t.Errorf("%+v gave %+v", press, status)
+		}
+	}
+	d.commitDelay = 0
+	applyCommand(d, 200, State.GoTo, GoToRequest{Number: "5"})
+	applyCommand(d, 300, State.Back, BackRequest{})
+	d.commitDelay = 25
+	applyCommand(d, 330, State.Back, BackRequest{})
+	d.expectPosition("4", "5", 0)
+}
+
+func TestBackFiresOnlyFromTheExpectedCue(t *testing.T) {
+	d := newManualDesk(t)
+	applyCommand(d, 100, State.GoTo, GoToRequest{Number: "5"})
+	_, err := tryCommand(d, 150, State.Back, BackRequest{"6"}) // Nobody has gone back from it.
+	expectError(t, err, control.ErrConflict)
+	applyCommand(d, 200, State.Back, BackRequest{"5"})
+	if status := applyCommand(d, 300, State.Back, BackRequest{"5"}); !status.IsRepeat {
+		t.Errorf("the second BACK from cue 5 gave %+v, expected a repeat", status)
+	}
+	for _, expected := range []string{"3", "6", "unknown"} {
+		_, err := tryCommand(d, 400, State.Back, BackRequest{expected})
+		expectError(t, err, control.ErrConflict)
+	}
+	applyCommand(d, 500, State.Back, BackRequest{"4"})
+	d.expectPosition("3", "4", 0)
 }

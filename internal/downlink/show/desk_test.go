@@ -147,47 +147,6 @@ func TestDoublePressAndSecondOperatorFireOnce(t *testing.T) {
 	}
 }
 
-func TestDoublePressIsRecognisedAcrossAnElection(t *testing.T) {
-	d := newTestDesk(t, "name: Test\ncues:\n"+strings.Repeat("  - {effect: wave}\n", 9))
-	for _, press := range []struct {
-		issueFrame, startFrame uint32
-		isRepeat               bool
-	}{
-		{100, 100, false},
-		{108, 130, true}, // Made with the first, and delayed.
-		{92, 131, true},  // Made just before the first, at another hub.
-		{109, 140, false},
-		{139, 141, true}, // Made a second after a press that was delayed.
-	} {
-		d.commitDelay = press.startFrame - press.issueFrame
-		if status := applyCommand(d, press.startFrame, State.Go, GoRequest{}); status.IsRepeat != press.isRepeat {
-			t.Errorf("%+v gave %+v", press, status)
-		}
-	}
-	d.commitDelay = 0
-	applyCommand(d, 200, State.GoTo, GoToRequest{Number: "5"})
-	applyCommand(d, 300, State.Back, BackRequest{})
-	d.commitDelay = 25
-	applyCommand(d, 330, State.Back, BackRequest{})
-	d.expectPosition("4", "5", 0)
-}
-
-func TestSecondOperatorGoesBackOnce(t *testing.T) {
-	d := newTestDesk(t, testShow)
-	applyCommand(d, 100, State.GoTo, GoToRequest{Number: "5"})
-	applyCommand(d, 200, State.Back, BackRequest{"5"})
-	if status := applyCommand(d, 300, State.Back, BackRequest{"5"}); !status.IsRepeat {
-		t.Errorf("the second BACK from cue 5 gave %+v, expected a repeat", status)
-	}
-	applyCommand(d, 400, State.Back, BackRequest{"4"})
-	d.expectPosition("3", "4", 0)
-
-	// Cue 3 has a follow, as if a loop had returned to it while the operator still saw cue 4.
-	applyCommand(d, 500, State.GoTo, GoToRequest{Number: "3"})
-	applyCommand(d, 510, State.Back, BackRequest{"4"})
-	d.expectPosition("2", "3", 0)
-}
-
 func TestBackAndGoToRestoreTheCompleteLook(t *testing.T) {
 	d := newTestDesk(t, testShow)
 	applyCommand(d, 100, State.GoTo, GoToRequest{Number: "4"})

@@ -76,6 +76,7 @@ func (b *bottleneck) runFor(duration time.Duration) {
 func TestBacklogOfAnOutageDrainsWithoutDelayingHeartbeats(t *testing.T) {
 	// A follower forgets its leader after 140 ms, and a heartbeat shares the link with the batches.
 	const maxExpectedWait = 100 * time.Millisecond
+	setWindowAdaptive(t, false)
 	b := newBottleneck(t, 150e6)
 	b.runFor(6 * time.Second)
 	b.electLeader(0, 1)
@@ -103,6 +104,7 @@ func TestBacklogOfAFailoverIsNotPaced(t *testing.T) {
 }
 
 func TestPacedBatchWaitsForTheVerdictsOfThePreviousOne(t *testing.T) {
+	setWindowAdaptive(t, false)
 	f := newFixture(t, 1)
 	f.addCopies(3 * ingest.MaxBatchSize)
 	f.flush(f.now)
