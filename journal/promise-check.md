@@ -310,3 +310,45 @@ GO without `expected_next`, a guard that ignores the show's `min_go_interval`, a
 | Runs | Result |
 |---|---|
 | single 221; overlap 222; hubs 223; aggregators 224 | No violation in 103,171 operations and 292 node faults. The audit never presses twice, so it cannot see findings 17 to 19 |
+
+## The sixth check, at f852fc9
+
+A sixth model that wrote none of the product repeated findings 17 to 19, read the two commits that fix them, and repeated the audit. All runs were on 16 cores of one machine, at a load average of up to 120.
+
+| Earlier finding | Now |
+|---|---|
+| 17 | Fixed for the Go client: 0 of 84 trials fired twice |
+| 18 | Fixed: 0 of 118, with 3 ms of sleep in half of the readings. With the repetition disabled, 11 of 120 |
+| 19 | Fixed: from cue 7, `show back --expect 5` is refused every time |
+
+| | Finding | Needed | Evidence |
+|---|---|---|---|
+| 20 | The console hedges after 200 ms without `Request-Age-Ms`. Two operators who press GO or BACK within 0.3 s fire twice, if the second screen already shows the first press. The operator guide says that they fire once | The second console's hub is paused | 47 of 52 trials, at gaps of 160 to 270 ms. With the header added as an experiment, 0 of 35. With the leader paused instead, 0 of 60 |
+| 21 | The console omits `expected_current` during any wait, however long. A BACK from a screen that is behind then goes back a second cue. The operator guide says that it is ignored | A pending automatic cue, and a screen that is over 0.3 s behind | With `auto_continue: 60`, 10 of 10 trials. At a6f77c9, 0 of 10 |
+| 22 | `Access-Control-Allow-Headers` lacks `Request-Age-Ms`, so a page that follows `docs/api.md` cannot retry at another hub | No fault | In Chromium the request fails with the header, and succeeds without it |
+| 23 | An age beyond the venue time is clamped to frame 0, so all such presses count as one | Bad input | With 3,600,000 on a new cluster, the second of two GOs 600 ms apart was ignored. Fifteen malformed or overflowing values gave 422 and changed nothing |
+
+### Other presses
+
+| Trials | Result |
+|---|---|
+| Mixed faults, as in the fifth check | Fired twice: Go client 0 of 74, OSC 0 of 74, DMX 0 of 74, mouse 0 of 70, command line 1 of 75. None failed to fire |
+| Command line, leader killed | 0 of 130. With four clusters on two cores, 21 of 100: uneven process startup had put those requests 276 to 603 ms apart. That probably explains the one above, which was not traced |
+| Two consoles, no fault | 1 of 32, at a gap of 266 ms. The guard counts whole frames, so 0.3 s ends between 267 and 300 ms |
+| Deliberate presses by the Go client, command line, OSC and DMX | All 560 fired |
+| Deliberate presses in the console | 201 of 320 fired while the cores were overloaded, and 320 of 320 on cores of their own. Under a deliberate overload, 80 of 160, and 55 of 160 at a6f77c9, with the notice that the press had already taken effect |
+| BACK in the console during a fast chain or loop | It ended 26 of 30 while the cores were overloaded, and 30 of 30 on cores of their own |
+
+### Changes to tests
+
+Replacing `TestBackWorksIfTheShowIsAheadOfTheScreen` was right, since it asserted finding 19, and its replacement is stricter. One assertion was lost: `TestSecondOperatorGoesBackOnce` checked that BACK from a screen that is behind ends a loop.
+The console now provides that, and has no test of it. The other changed tests are as strict as before.
+
+Each fix's test fails without the fix. Of 17 mutations, 6 survive the tests of their package, or of the console's desk:
+the console always sends `expected_current`; `poll` does not call `readClocks`; and `State.Back` accepts a mismatch during a wait, compares with `Position.Next`, omits `NormalizeText`, or indexes beyond the last cue.
+
+### Runs
+
+| Runs | Result |
+|---|---|
+| single 331; overlap 332; hubs 333; aggregators 334 | No violation in 103,247 operations and 259 node faults |
