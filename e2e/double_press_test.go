@@ -85,3 +85,31 @@ func TestConsoleDoublePressFiresOnceIfNoHubGetsTheSecondInTime(t *testing.T) {
 	resume()
 	expectCurrentCue(t, cluster, "4")
 }
+
+func TestSecondOperatorFiresNothingIfTheConsoleMustRetry(t *testing.T) {
+	findChromium(t)
+	cluster := startGuardedShow(t)
+	page := openPage(t, cluster.World.Cluster.Hubs[0].APIURL()+"/#token="+cluster.World.APIToken)
+	page.waitForText("#current-number", "5")
+	page.waitForText("#hub", "hub/")
+	page.recordWarnings()
+	// Every attempt hangs until delayMs after the first, and then fails, so only a retry beyond the guard interval reaches a hub.
+	page.waitUntil(`(delayMs) => {
+		const send = window.fetch;
+		let resumesAt = 0;
+		window.fetch = (url, init) => {
+			if (init.method !== "POST") return send(url, init);
+			resumesAt ||= performance.now() + delayMs;
+			if (performance.now() >= resumesAt) return send(url, init);
+			return new Promise((_, reject) => setTimeout(reject, resumesAt - performance.now() + 1, new TypeError("Failed to fetch")));
+		};
+		return true;
+	}`, guardInterval.Milliseconds())
+	if _, err := cluster.API.Go(t.Context(), "", ""); err != nil {
+		t.Fatal(err)
+	}
+	page.waitForText("#current-number", "6")
+	page.click("#go")
+	page.expectWarnings("GO had already taken effect")
+	expectCurrentCue(t, cluster, "6")
+}

@@ -30,11 +30,22 @@ The [fifth check](promise-check.md#the-fifth-check-at-ead8259) pressed twice thr
 |---|---|---|
 | 17. The Go client fired twice in 47 of 87 trials with a paused leader | Each hedged copy got its own issue time, and the new leader's copy, 75 or 150 ms younger, committed first. My test had used a single hub | The client sends `Request-Age-Ms` with every attempt, and the hub subtracts it |
 | 18. A single OSC press fired twice, 2 times in 1,426. This fault was older than the fix | The listener read the venue clock and then the wall clock. A pause between the two misdated its copy, which then did not pair with the other hub's | It repeats both readings if they took over 1 ms |
-| 19. `back --expect 5` fired three times from cue 7 | I had made a mismatch of `expected_current` harmless unless the show had gone back, so that a screen that is behind could still end a chain of follows | A mismatch never fires, as for GO. The console leaves the field out while a follow is pending |
+| 19. `back --expect 5` fired three times from cue 7 | I had made a mismatch of `expected_current` harmless unless the show had gone back, so that a screen that is behind could still end a chain of follows | A mismatch never fires, as for GO. |
+
+The check after that found four more.
+
+| Finding | Cause | Change |
+|---|---|---|
+| 20 and 22. Two consoles fired twice in 47 of 52 trials when the second one's hub was paused | The console hedges after 200 ms, and I had given the header only to the Go client, thinking that the console's own guard was enough. CORS did not allow the header either | The console sends it too |
+| 21. BACK from a screen that was behind fired twice in 10 of 10 trials | To let BACK end a chain, the console left out `expected_current` during any wait, even one of 60 s | The console always sends it. While a follow is pending, the hub also accepts a cue that was left within the last second, and goes back from *that* cue. The wait ends, so a second such BACK is a repeat |
+| 23. An absurd age gave frame 0, so two such presses counted as one | | An age beyond the venue time is ignored |
+
+Going back from the actual cue would have been simpler, but from 6 a BACK that names 5 would land on 5, and its repetition would then match.
 
 ## What remains
 
 A script that names no cue, and whose second request is held up in the network or in the socket of a paused hub, fires twice. No hub can tell that from two deliberate presses.
+A GO that resumes a stopped fade leaves the next cue as it was, so only the interval, and not `expected_next`, keeps a second operator from firing that cue. That is by reading.
 
 ## Other tests that the review corrected
 

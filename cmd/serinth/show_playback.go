@@ -20,7 +20,7 @@ func newPlaybackCommands() []*cobra.Command {
 	goCommand := &cobra.Command{Use: "go", Short: "Fire the next cue, or resume after stop", Args: cobra.NoArgs}
 	expectedNext := goCommand.Flags().String("expect", "", "fire only if the next cue has this number")
 	back := &cobra.Command{Use: "back", Short: "Restore the cue before the current one", Args: cobra.NoArgs}
-	expectedCurrent := back.Flags().String("expect", "", "go back only if the current cue has this number")
+	expectedCurrent := back.Flags().String("expect", "", "go back only from the cue with this number")
 	stop := &cobra.Command{Use: "stop", Short: "Freeze fades and the wait for the next cue", Args: cobra.NoArgs}
 	return []*cobra.Command{
 		newPlaybackCommand(status, func(api *client.Client, _ []string) (client.Playback, error) {

@@ -63,8 +63,9 @@ func addButton[C any](o playbackOperations, operation Operation, submit show.Sub
 		if input.Body == nil {
 			input.Body = new(C)
 		}
-		if reading := o.clock.Read(); reading.IsSynchronized {
-			ctx = control.WithIssueTime(ctx, reading.Time.Add(-time.Duration(input.AgeMS)*time.Millisecond))
+		reading := o.clock.Read()
+		if issuedAt := reading.Time.Add(-time.Duration(input.AgeMS) * time.Millisecond); reading.IsSynchronized && issuedAt > 0 {
+			ctx = control.WithIssueTime(ctx, issuedAt)
 		}
 		return o.describeStatus(submit(ctx, input.IdempotencyKey, *input.Body))
 	})

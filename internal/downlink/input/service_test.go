@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/serinth-live/serinth/client"
+	"github.com/serinth-live/serinth/internal/control"
 	"github.com/serinth-live/serinth/internal/control/controltest"
 	"github.com/serinth-live/serinth/internal/downlink/render"
 	"github.com/serinth-live/serinth/internal/downlink/show"
@@ -58,21 +60,29 @@ func TestQueuedPressIsTimedByItsDatagram(t *testing.T) {
 
 // pausingClock follows the wall clock, and pauses the caller once after a reading.
 type pausingClock struct {
-	origin time.Time
-	pause  time.Duration
+	origin, lastReadAt time.Time
+	pause              time.Duration
 }
 
 func (c *pausingClock) Read() venueclock.Reading {
-	reading := venueclock.Reading{Time: radio.VenueTime(time.Since(c.origin))}
+	c.lastReadAt = time.Now()
+	reading := venueclock.Reading{Time: radio.VenueTime(c.lastReadAt.Sub(c.origin))}
 	time.Sleep(c.pause)
 	c.pause = 0
 	return reading
 }
 
 func TestPauseDoesNotSeparateVenueTimeFromWallTime(t *testing.T) {
-	clock := &pausingClock{time.Now(), 50 * time.Millisecond}
+	clock := &pausingClock{origin: time.Now(), pause: 50 * time.Millisecond}
 	reading, now := (&Service{clock: clock}).readClocks()
 	if skew := now.Sub(clock.origin) - time.Duration(reading.Time); skew.Abs() > time.Millisecond {
 		t.Errorf("the venue time is %v older than the wall time, expected at most 1ms", skew)
+	}
+
+	clock.pause = 50 * time.Millisecond
+	resumesAt := time.Now().Add(clock.pause)
+	l := listener{service: &Service{clock: clock, status: control.NewValue([]client.InputStatus{})}}
+	if l.poll(0); clock.lastReadAt.Before(resumesAt) {
+		t.Error("poll used a reading from before the pause")
 	}
 }

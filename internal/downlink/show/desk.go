@@ -33,10 +33,6 @@ type Position struct {
 	LastPressIssueFrame uint32 `json:"last_press_issue_frame,omitempty"`
 }
 
-func (p *Position) recordPress(press string, stamp Stamp) {
-	p.LastPress, p.LastPressFrame, p.LastPressIssueFrame = press, stamp.StartFrame, stamp.IssueFrame
-}
-
 func (s State) findCurrent() int { return s.Show.FindCue(s.Position.Current) }
 func (s State) findNext() int    { return s.Show.FindCue(s.Position.Next) }
 
@@ -45,14 +41,6 @@ func (s State) getNumber(index int) string {
 		return ""
 	}
 	return s.Show.Cues[index].Number
-}
-
-// getNumberAfterCurrent returns the cue from which BACK leads to the current one, or "". Unlike Position.Next, it ignores jumps.
-func (s State) getNumberAfterCurrent() string {
-	if index := s.findCurrent(); index >= 0 && index+1 < len(s.Show.Cues) {
-		return s.getNumber(index + 1)
-	}
-	return ""
 }
 
 // GetFollowFrame returns the frame at which the next cue starts by itself, if it does.
@@ -93,61 +81,6 @@ func (s State) LoadShow(show Show, _ Stamp) (State, Status, error) {
 	default:
 		s.Position = Position{Next: show.Cues[0].Number}
 	}
-	return s, s.GetStatus(), nil
-}
-
-// GoRequest is the argument of GO.
-type GoRequest struct {
-	ExpectedNext string `json:"expected_next,omitempty" doc:"The next cue as the operator saw it. If that cue has fired since, nothing happens; if another is next, the status is 409."`
-}
-
-// Go resumes what Stop froze, or else fires the next cue.
-func (s State) Go(request GoRequest, stamp Stamp) (State, Status, error) {
-	request.ExpectedNext = NormalizeText(request.ExpectedNext)
-	isExpected := request.ExpectedNext == "" || request.ExpectedNext == s.Position.Next
-	switch {
-	case s.isDoublePress("go", stamp), !isExpected && request.ExpectedNext == s.Position.Current:
-		return s.ignoreRepeat()
-	case !isExpected:
-		return State{}, Status{}, fmt.Errorf("the next cue is %q, not %.40q: %w", s.Position.Next, request.ExpectedNext, control.ErrConflict)
-	}
-	s.Position.recordPress("go", stamp)
-	if s.Position.IsStopped {
-		s = s.changeFades(Ramp.resume, stamp)
-		s.Position.IsStopped = false
-		return s, s.GetStatus(), nil
-	}
-	return s.fireNext(0, stamp)
-}
-
-// BackRequest is the argument of BACK.
-type BackRequest struct {
-	ExpectedCurrent string `json:"expected_current,omitempty" doc:"The current cue as the operator saw it. If someone has just gone back from that cue, nothing happens; if another is current, the status is 409."`
-}
-
-// Back restores the complete look of the cue before the current one, and starts no follow.
-func (s State) Back(request BackRequest, stamp Stamp) (State, Status, error) {
-	expected := NormalizeText(request.ExpectedCurrent)
-	isExpected := expected == "" || expected == s.Position.Current
-	switch {
-	case s.isDoublePress("back", stamp), !isExpected && s.Position.LastPress == "back" && expected == s.getNumberAfterCurrent():
-		return s.ignoreRepeat()
-	case !isExpected:
-		return State{}, Status{}, fmt.Errorf("the current cue is %q, not %.40q: %w", s.Position.Current, expected, control.ErrConflict)
-	}
-	index := s.findCurrent() - 1
-	if s.Position.Current != "" && s.findCurrent() < 0 { // The current cue was deleted.
-		index = s.findNext() - 1
-	}
-	if index < 0 {
-		return State{}, Status{}, fmt.Errorf("no cue comes before the current one: %w", control.ErrConflict)
-	}
-	s, _, err := s.fireListedCue(index, s.Show.getCompleteLook(index), s.Show.Cues[index].FadeSeconds, 0, stamp)
-	if err != nil {
-		return State{}, Status{}, err
-	}
-	s.Position.Wait = nil
-	s.Position.recordPress("back", stamp)
 	return s, s.GetStatus(), nil
 }
 
@@ -205,24 +138,6 @@ func (s State) changeFades(change func(Ramp, uint32) Ramp, stamp Stamp) State {
 		s.Position.Wait = new(change(*s.Position.Wait, s.Timeline.GetNewestEntry().StartFrame))
 	}
 	return s
-}
-
-// isDoublePress compares both frames of a stamp. An election can separate two presses that were made
-// together, and can bring together a press and its repetition by an operator who saw no effect.
-func (s State) isDoublePress(press string, stamp Stamp) bool {
-	interval := DefaultMinGoInterval
-	if s.Show != nil && s.Show.MinGoInterval != nil {
-		interval = *s.Show.MinGoInterval
-	}
-	elapsed := max(stamp.StartFrame, s.Position.LastPressFrame) - s.Position.LastPressFrame
-	issueDistance := max(stamp.IssueFrame, s.Position.LastPressIssueFrame) - min(stamp.IssueFrame, s.Position.LastPressIssueFrame)
-	return s.Position.LastPress == press && min(elapsed, issueDistance) < interval.GetFrameCount()
-}
-
-func (s State) ignoreRepeat() (State, Status, error) {
-	status := s.GetStatus()
-	status.IsRepeat = true
-	return s, status, nil
 }
 
 func (s State) fireNext(elapsedFrameCount uint32, stamp Stamp) (State, Status, error) {

@@ -77,6 +77,11 @@ function createRequestInit({ method = "GET", body }) {
   return { method, headers: { ...headers, "Content-Type": "application/json" }, body: JSON.stringify(body) };
 }
 
+/** Tells the hub how late an attempt of a command is, so that it still recognises a double press. @param {RequestInit} init @param {number} createdAt */
+function addRequestAge(init, createdAt) {
+  return init.method ? { ...init, headers: { ...init.headers, "Request-Age-Ms": String(Math.floor(performance.now() - createdAt)) } } : init;
+}
+
 /**
  * Returns the first complete success of any hub, which becomes the current one.
  * @template T
@@ -88,6 +93,7 @@ function createRequestInit({ method = "GET", body }) {
 function sendRequest(path, options, readBody) {
   const controller = new AbortController();
   const init = { ...createRequestInit(options), signal: controller.signal };
+  const createdAt = performance.now();
   const firstOrigin = currentOrigin;
   const idleOrigins = [...new Set([firstOrigin, ...origins])];
   const maxAttemptCount = init.method && options.hedgeDelayMs < options.timeoutMs ? Infinity : idleOrigins.length;
@@ -107,7 +113,7 @@ function sendRequest(path, options, readBody) {
       if (!origin) return;
       startedCount++;
       hedgeTimer = setTimeout(startAttempt, options.hedgeDelayMs);
-      fetchOnce(origin + path, init).then(readBody).then((body) => {
+      fetchOnce(origin + path, addRequestAge(init, createdAt)).then(readBody).then((body) => {
         if (currentOrigin === firstOrigin) currentOrigin = origin;
         resolve(body);
       }, (error) => {

@@ -23,19 +23,13 @@ async function sendPress(name, pressedAt, body) {
   await sendPlaybackCommand("POST", name, body);
 }
 
-/** Returns the current cue, unless an automatic one may have replaced it since the last poll. BACK must be able to end a chain of those. */
-function getSettledCue() {
-  const status = playback.get();
-  return status?.follow_frame ? undefined : status?.current;
-}
-
 /**
  * The action of each button, by id. GO and BACK name the cue on the screen, so that a second operator cannot skip one.
  * @type {Record<string, (event: Event) => Promise<void>>}
  */
 const buttonActions = {
   go: (event) => sendPress("go", event.timeStamp, { expected_next: playback.get()?.next?.number }),
-  back: (event) => sendPress("back", event.timeStamp, { expected_current: getSettledCue()?.number }),
+  back: (event) => sendPress("back", event.timeStamp, { expected_current: playback.get()?.current?.number }),
   stop: (event) => sendPress("stop", event.timeStamp, {}),
   blackout: () => sendPlaybackCommand("PUT", "blackout", { on: !playback.get()?.blackout }),
 };

@@ -70,3 +70,36 @@ func TestBackFiresOnlyFromTheExpectedCue(t *testing.T) {
 	applyCommand(d, 500, State.Back, BackRequest{"4"})
 	d.expectPosition("3", "4", 0)
 }
+
+func TestBackFromAScreenThatIsBehindEndsAChainOnce(t *testing.T) {
+	d := newTestDesk(t, "name: Test\ncues:\n"+strings.Repeat("  - {effect: wave, auto_continue: 0.2}\n", 20))
+	applyCommand(d, 100, State.GoTo, GoToRequest{Number: "2"})
+	for frame := uint32(106); frame <= 142; frame += 6 {
+		applyCommand(d, frame, State.Follow, frame)
+	}
+	d.expectPosition("9", "10", 148)
+	for _, expected := range []string{"2", "10"} { // Left over a second ago, and not reached.
+		_, err := tryCommand(d, 143, State.Back, BackRequest{expected})
+		expectError(t, err, control.ErrConflict)
+	}
+	applyCommand(d, 143, State.Back, BackRequest{"7"})
+	d.expectPosition("6", "7", 0)
+	if status := applyCommand(d, 153, State.Back, BackRequest{"7"}); !status.IsRepeat {
+		t.Errorf("the second BACK from cue 7 gave %+v, expected a repeat", status)
+	}
+	_, err := tryCommand(d, 153, State.Back, BackRequest{"8"}) // The chain has ended.
+	expectError(t, err, control.ErrConflict)
+}
+
+func TestRepeatedBackIsRecognisedByTheListsOrder(t *testing.T) {
+	d := newTestDesk(t, "name: Test\ncues: [{number: a, effect: wave, next: c}, {number: \u00e9, effect: wave}, {number: c, effect: wave}]")
+	const decomposed = "e\u0301"
+	applyCommand(d, 100, State.GoTo, GoToRequest{Number: decomposed})
+	applyCommand(d, 200, State.Back, BackRequest{decomposed})
+	if status := applyCommand(d, 300, State.Back, BackRequest{decomposed}); !status.IsRepeat {
+		t.Errorf("the second BACK gave %+v, expected a repeat", status)
+	}
+	applyCommand(d, 400, State.GoTo, GoToRequest{Number: "c"})
+	_, err := tryCommand(d, 500, State.Back, BackRequest{"a"}) // No cue follows the current one.
+	expectError(t, err, control.ErrConflict)
+}
