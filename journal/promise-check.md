@@ -352,3 +352,39 @@ the console always sends `expected_current`; `poll` does not call `readClocks`; 
 | Runs | Result |
 |---|---|
 | single 331; overlap 332; hubs 333; aggregators 334 | No violation in 103,247 operations and 259 node faults |
+
+## The seventh check, at ad7fe7d
+
+A seventh model that wrote none of the product repeated findings 20 to 23, read the commit that fixes them, and repeated the audit. All runs were on 20 cores of one machine, at a load average of up to 48.
+
+| Earlier finding | Now |
+|---|---|
+| 20 | Fixed: 0 of 115 trials fired twice at gaps under 267 ms. From 267 to 299 ms, where the guard's whole frames end, 6 of 10 did, and from 300 ms, 4 of 4. None failed to fire |
+| 21 | Fixed: 0 of 10 with `auto_continue: 60`, and 0 of 10 without |
+| 22 | Fixed: in Chromium, a request to another hub with the header succeeds |
+| 23 | Fixed: with each of three ages beyond the venue time, two GOs 600 ms apart both fired |
+
+| | Finding | Needed | Evidence |
+|---|---|---|---|
+| 24 | `hasChainJustLeft` accepts a cue that was left by GO or by go to cue, not only by a follow. `docs/shows.md` promises 409 | No fault. The new cue is automatic, and the BACK comes within 1 s | GO from the manual cue 50 to 51, and BACK on a console 50 ms later, landed on 49 in 8 of 10 trials. After `show goto 90`, `show back --expect 50` landed on 49 in 3 of 3, even as the second BACK from 50. At be66744 every such BACK gave 409. In the state machine, a cue of the previous show is accepted too |
+| 25 | BACK gives 409 for a cue that a chain left within the last second, if the chain has since reached a manual cue or been stopped. `docs/shows.md` states no such exception | No fault | Both in the state machine, and the first on a cluster. Nothing fires |
+
+### Other presses
+
+| Trials | Result |
+|---|---|
+| Two BACKs with the same `expected_current` and only follows between them, in 20,000 random shows | The first fired 19,961 times, always restoring the cue before the named one. The second never fired |
+| BACK in the console during a fast chain or loop | It ended 30 of 30 |
+| Deliberate presses in the console | 307 of 320 fired. The other 13 were keys 120 ms apart with `min_go_interval: 0`, ignored with a notice, probably because a reply took longer than the gap under load. That run was not traced. In a traced run of that setting, replies took at most 55 ms and 240 of 240 fired |
+
+### Changes to tests
+
+No assertion was removed or weakened. Five of the six surviving mutations now fail a test, and the sixth, that the console always sends `expected_current`, is now the design.
+Of 9 new mutations, 3 survive the tests of their package or of the console: the console omits `expected_current` during a wait, which is finding 21; the hub accepts an age beyond the venue time, which is finding 23;
+and `hasChainJustLeft` does not look the cue up, which changes only the text of the 409.
+
+### Runs
+
+| Runs | Result |
+|---|---|
+| single 441; overlap 442 | No violation in 51,057 operations and 153 node faults |
