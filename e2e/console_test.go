@@ -191,17 +191,6 @@ func (s *consoleSession) runShowThroughHubCrash() {
 	s.waitForText("#gateways", "gateway/2")
 }
 
-// pressTwiceWithoutUpdate blocks the page between two presses, so that the second is that of an operator whose screen is behind.
-func (s *consoleSession) pressTwiceWithoutUpdate(id string) {
-	s.waitUntil(`(id) => {
-		const button = document.getElementById(id);
-		button.click();
-		for (const end = performance.now() + 500; performance.now() < end; );
-		button.click();
-		return true;
-	}`, id)
-}
-
 // waitForMinGoInterval waits until the hubs no longer take a GO for a double press of the previous one. A failover can be shorter than that.
 func (s *consoleSession) waitForMinGoInterval() {
 	simtest.WaitUntil(s.t, func(ctx context.Context) error {

@@ -14,9 +14,12 @@ import (
 // guardInterval is long enough for two presses on a loaded machine, and shorter than a command's timeout.
 const guardInterval = 3 * time.Second
 
-func startGuardedShow(t *testing.T) *simtest.Cluster {
+func startGuardedShow(t *testing.T) *simtest.Cluster { return startShowAtCue5(t, guardInterval) }
+
+// startShowAtCue5 runs a show in which a follow is always pending, but never due within a test.
+func startShowAtCue5(t *testing.T, minGoInterval time.Duration) *simtest.Cluster {
 	cluster := simtest.StartCluster(t, simtest.SmallScenario)
-	text := "name: Guarded\nmin_go_interval: " + guardInterval.String() + "\ncues:\n" + strings.Repeat("  - {effect: wave}\n", 9)
+	text := "name: Guarded\nmin_go_interval: " + minGoInterval.String() + "\ncues:\n" + strings.Repeat("  - {effect: wave, auto_continue: 600}\n", 9)
 	runCommand := newCommandRunner(t, cluster)
 	runCommand(0, "version 1", "show load "+simtest.WriteFile(t, "show.yaml", text))
 	runCommand(0, "Show", "show goto 5")
@@ -112,4 +115,45 @@ func TestSecondOperatorFiresNothingIfTheConsoleMustRetry(t *testing.T) {
 	page.click("#go")
 	page.expectWarnings("GO had already taken effect")
 	expectCurrentCue(t, cluster, "6")
+}
+
+// pressTwiceWithoutUpdate blocks the page between two presses, so that the second is that of an operator whose screen is behind.
+func (p *browserPage) pressTwiceWithoutUpdate(id string) {
+	p.waitUntil(`(id) => {
+		const button = document.getElementById(id);
+		button.click();
+		for (const end = performance.now() + 500; performance.now() < end; );
+		button.click();
+		return true;
+	}`, id)
+}
+
+func TestConsoleThatIsBehindGoesBackOnceWhileAFollowIsPending(t *testing.T) {
+	findChromium(t)
+	cluster := startShowAtCue5(t, 0)
+	page := openPage(t, cluster.World.Cluster.Hubs[0].APIURL()+"/#token="+cluster.World.APIToken)
+	page.waitForText("#current-number", "5")
+	page.recordWarnings()
+	page.pressTwiceWithoutUpdate("back")
+	page.expectWarnings("BACK had already taken effect")
+	expectCurrentCue(t, cluster, "4")
+}
+
+func TestRequestAgeBeyondTheVenueTimeIsIgnored(t *testing.T) {
+	const interval = 100 * time.Millisecond
+	cluster := startShowAtCue5(t, interval)
+	for range 2 {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, cluster.World.Cluster.Hubs[0].APIURL()+"/v1/playback/go", nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		request.Header = http.Header{"Authorization": {"Bearer " + cluster.World.APIToken}, "Request-Age-Ms": {"4294967295"}}
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		response.Body.Close()
+		time.Sleep(2 * interval)
+	}
+	expectCurrentCue(t, cluster, "7")
 }

@@ -42,6 +42,9 @@ The check after that found four more.
 
 Going back from the actual cue would have been simpler, but from 6 a BACK that names 5 would land on 5, and its repetition would then match.
 
+That rule was wrong too (finding 24). "A follow is pending" did not mean that a follow had left the named cue: after `goto 90`, `back --expect 50` jumped to 49. The position now counts the follows since
+an operator last fired a cue, and only the cues that those left are accepted. Every other firing resets the count, BACK included, so no pending follow is needed, and a chain that has just ended counts too (finding 25).
+
 ## What remains
 
 A script that names no cue, and whose second request is held up in the network or in the socket of a paused hub, fires twice. No hub can tell that from two deliberate presses.

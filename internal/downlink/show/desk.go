@@ -27,6 +27,8 @@ type Position struct {
 	IsStopped  bool `json:"stopped,omitempty"`
 	// Wait runs until the next cue starts by itself. It is nil if that cue needs a GO.
 	Wait *Ramp `json:"wait,omitempty"`
+	// FollowCount is the number of cues that have started by themselves since an operator last fired one from the list.
+	FollowCount int `json:"follow_count,omitempty"`
 	// LastPress is the last GO or BACK that took effect. The frames are those of its [Stamp].
 	LastPress           string `json:"last_press,omitempty"`
 	LastPressFrame      uint32 `json:"last_press_frame,omitempty"`
@@ -113,10 +115,13 @@ func (s State) Follow(dueFrame uint32, stamp Stamp) (State, Status, error) {
 		return State{}, Status{}, fmt.Errorf("no follow is due at frame %d: %w", dueFrame, control.ErrConflict)
 	}
 	stamp.StartFrame = max(stamp.StartFrame, dueFrame, s.Timeline.GetNewestEntry().StartFrame)
-	if lateness := stamp.StartFrame - dueFrame; lateness <= maxCatchUpFrameCount {
-		return s.fireNext(lateness, stamp)
+	lateness := stamp.StartFrame - dueFrame
+	if lateness > maxCatchUpFrameCount {
+		lateness = 0
 	}
-	return s.fireNext(0, stamp)
+	followed, status, err := s.fireNext(lateness, stamp)
+	followed.Position.FollowCount = s.Position.FollowCount + 1
+	return followed, status, err
 }
 
 // Stop freezes the running fades and the wait for the next cue. Effects keep moving.
@@ -165,7 +170,7 @@ func (s State) fireListedCue(index int, look *Look, fade Seconds, elapsedFrameCo
 	}
 	position := &s.Position
 	position.Current, position.Next = listed.Number, s.getNumber(s.Show.findNext(index))
-	position.IsTracking, position.IsStopped, position.Wait = true, false, nil
+	position.IsTracking, position.IsStopped, position.Wait, position.FollowCount = true, false, nil, 0
 	if wait, isAutomatic := listed.GetWait(); isAutomatic && position.Next != "" {
 		dueFrame := max(cue.StartFrame+wait.GetFrameCount(), elapsedFrameCount) - elapsedFrameCount
 		startFrame := min(cue.StartFrame, dueFrame)

@@ -76,14 +76,14 @@ func (s State) getNumberAfterCurrent() string {
 	return ""
 }
 
-// hasChainJustLeft reports whether the show is advancing by itself, and left the cue with number within maxScreenLagFrameCount.
+// hasChainJustLeft reports whether only follows have led from the cue with number to the current one, all within maxScreenLagFrameCount.
 func (s State) hasChainJustLeft(number string, stamp Stamp) bool {
-	if _, isPending := s.GetFollowFrame(); !isPending || s.Show.FindCue(number) < 0 {
-		return false
-	}
-	for index := len(s.History) - 1; index > 0 && stamp.StartFrame < s.History[index].StartFrame+maxScreenLagFrameCount; index-- {
-		if s.History[index-1].Number == number {
-			return true
+	// A single cue among the follows only shortens the search.
+	for index := len(s.History) - 1; index > max(len(s.History)-1-s.Position.FollowCount, 0); index-- {
+		if stamp.StartFrame >= s.History[index].StartFrame+maxScreenLagFrameCount {
+			break
+		} else if s.History[index-1].Number == number {
+			return s.Show.FindCue(number) >= 0
 		}
 	}
 	return false

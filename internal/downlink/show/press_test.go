@@ -103,3 +103,25 @@ func TestRepeatedBackIsRecognisedByTheListsOrder(t *testing.T) {
 	_, err := tryCommand(d, 500, State.Back, BackRequest{"a"}) // No cue follows the current one.
 	expectError(t, err, control.ErrConflict)
 }
+
+func TestBackAcceptsOnlyCuesThatAFollowHasLeft(t *testing.T) {
+	d := newTestDesk(t, testShow) // Cue 3 is followed by 4, and 4 by 5, which needs a GO.
+	expectConflict := func(frame uint32, expected string) {
+		t.Helper()
+		_, err := tryCommand(d, frame, State.Back, BackRequest{expected})
+		expectError(t, err, control.ErrConflict)
+	}
+	applyCommand(d, 100, State.GoTo, GoToRequest{Number: "2"})
+	applyCommand(d, 110, State.Go, GoRequest{})
+	expectConflict(111, "2")
+	applyCommand(d, 170, State.Follow, 170)
+	applyCommand(d, 171, State.GoTo, GoToRequest{Number: "2"})
+	expectConflict(172, "3")
+	expectConflict(172, "4")
+
+	applyCommand(d, 180, State.GoTo, GoToRequest{Number: "4", ElapsedFrameCount: 25})
+	applyCommand(d, 185, State.Follow, 185)
+	expectConflict(186, "2")
+	applyCommand(d, 186, State.Back, BackRequest{"4"}) // The chain has reached its last cue.
+	d.expectPosition("3", "4", 0)
+}
