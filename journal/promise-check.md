@@ -388,3 +388,35 @@ and `hasChainJustLeft` does not look the cue up, which changes only the text of 
 | Runs | Result |
 |---|---|
 | single 441; overlap 442 | No violation in 51,057 operations and 153 node faults |
+
+## The eighth check, at 6897b2b
+
+An eighth model that wrote none of the product repeated findings 24 and 25, read the commit that fixes them, and repeated the audit. All runs were on 14 cores of one machine.
+
+| Earlier finding | Now |
+|---|---|
+| 24 | Fixed: 409 in 9 of 9 trials on the command line and 10 of 10 in the console. In the earlier probe's 20,000 random shows, none of 18,830 BACKs named a cue that no follow had left, or fired twice |
+| 25 | Fixed: BACK is accepted after the chain has reached a manual cue, on a cluster and in the state machine, and after Stop, in the state machine |
+
+A new probe compared the state machine with a model of the documents: 8,000 random shows with single cues, edits, loads and 64,000 JSON snapshots, and 896,000 presses that named a cue.
+No press restored or fired a wrong cue, none fired within the guard, no BACK fired twice, and no snapshot changed an answer. It found the following, none of which needs a fault.
+
+| | Finding | Promised? | Evidence |
+|---|---|---|---|
+| 26 | After Stop, two GOs with the same `expected_next` both act: the first resumes and the second fires the next cue | Yes: the operator guide says that a press that has already been carried out is ignored. It needs a gap beyond `min_go_interval` | `stop`, `go --expect 6`, and the same 0.5 s later, reached cue 6 in 3 of 3 trials on a cluster. 640 cases in the probe. The same at ea2b0ae |
+| 27 | A single cue during or after a chain makes BACK give 409 for a cue that the chain left within the last second. `FollowCount` counts follows, but bounds a search of `History`, which holds single cues too | Yes: `docs/shows.md` states no exception. Nothing fires | 3 of 3 on a cluster, and 0 of 3 without the single cue. 1,304 cases in the probe. At ea2b0ae, BACK after a cue for one section was accepted |
+| 28 | If a jump makes a cue the next one again, a second GO with the same `expected_next` fires it again | By the wording of `docs/promises.md`, but the request is identical to a deliberate GO. It needs a gap beyond `min_go_interval` | 5,382 cases in the probe, whose shows are full of jumps. A cue whose `next` is itself fired twice at ea2b0ae too |
+| 29 | When nothing fires, the answer can be the wrong one of `repeated` and 409. After BACK and `goto 6`, `back --expect 7` is a repeat. After BACK from 3 and an edit, `back --expect 3` can give 409 | Yes, but only the status and the notice differ | 848 and 396 cases in the probe |
+
+An edit that deletes the current cue also ends the acceptance of a chain's cues (67 cases, 409). The documents do not cover that.
+
+### Changes to tests
+
+No assertion was removed or weakened. Four tests of double presses now run with a follow pending, and each still fails with the mutation of the fix that it covers.
+The two surviving mutations of findings 21 and 23 are now caught. So are five of `FollowCount`, and one of the limit of 1 s. The new unit test fails at ea2b0ae.
+
+### Runs
+
+| Runs | Result |
+|---|---|
+| single 551; overlap 552 | No violation in 52,522 operations and 145 node faults |
