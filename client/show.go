@@ -88,6 +88,11 @@ func (c *Client) Go(ctx context.Context, idempotencyKey, expectedNext string) (P
 	return c.sendPlaybackCommand(ctx, http.MethodPost, "go", idempotencyKey, map[string]any{"expected_next": expectedNext})
 }
 
+// Resume is [Client.Go] after [Client.Stop], but never fires a cue.
+func (c *Client) Resume(ctx context.Context, idempotencyKey string) (Playback, error) {
+	return c.sendPlaybackCommand(ctx, http.MethodPost, "go", idempotencyKey, map[string]any{"resume_only": true})
+}
+
 // Back restores the cue before the current one. If expectedCurrent is not empty, it goes back only from the cue of that number,
 // which must be current or have just been left by a chain of automatic cues.
 func (c *Client) Back(ctx context.Context, idempotencyKey, expectedCurrent string) (Playback, error) {

@@ -157,3 +157,17 @@ func TestRequestAgeBeyondTheVenueTimeIsIgnored(t *testing.T) {
 	}
 	expectCurrentCue(t, cluster, "7")
 }
+
+func TestConsoleThatIsBehindResumesWithoutFiringACue(t *testing.T) {
+	findChromium(t)
+	cluster := startShowAtCue5(t, 0)
+	page := openPage(t, cluster.World.Cluster.Hubs[0].APIURL()+"/#token="+cluster.World.APIToken)
+	page.waitForText("#current-number", "5")
+	page.click("#stop")
+	page.waitForText("#cue-timing", "Stopped")
+	page.recordWarnings()
+	page.pressTwiceWithoutUpdate("go")
+	page.expectWarnings("GO had already taken effect")
+	newCommandRunner(t, cluster)(0, "changed nothing", "show resume")
+	expectCurrentCue(t, cluster, "5")
+}

@@ -44,11 +44,17 @@ Going back from the actual cue would have been simpler, but from 6 a BACK that n
 
 That rule was wrong too (finding 24). "A follow is pending" did not mean that a follow had left the named cue: after `goto 90`, `back --expect 50` jumped to 49. The position now counts the follows since
 an operator last fired a cue, and only the cues that those left are accepted. Every other firing resets the count, BACK included, so no pending follow is needed, and a chain that has just ended counts too (finding 25).
+Single cues among the follows used up that count, so BACK was refused (finding 27); the search now skips them.
+
+A GO that resumes leaves the next cue as it was, so a second operator's GO with the same `expected_next` fired that cue (finding 26). I had seen that by reading, and wrongly filed it as harmless.
+The request cannot say "resume" by naming the current cue, since that already means a GO that came too late. It has `resume_only` instead, which the console sets while it shows *Stopped*.
+
+Findings 19, 21, 24 and 27 were all made by my own previous attempt at `expected_current`. I had tested examples; a model of random presses found the last ones at once.
 
 ## What remains
 
 A script that names no cue, and whose second request is held up in the network or in the socket of a paused hub, fires twice. No hub can tell that from two deliberate presses.
-A GO that resumes a stopped fade leaves the next cue as it was, so only the interval, and not `expected_next`, keeps a second operator from firing that cue. That is by reading.
+So does a second GO whose `expected_next` is true again after a jump (finding 28). After an edit or a go to cue, a BACK that fires nothing can get `repeated` where 409 would be more exact, or the reverse (finding 29).
 
 ## Other tests that the review corrected
 

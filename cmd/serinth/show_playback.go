@@ -22,6 +22,7 @@ func newPlaybackCommands() []*cobra.Command {
 	back := &cobra.Command{Use: "back", Short: "Restore the cue before the current one", Args: cobra.NoArgs}
 	expectedCurrent := back.Flags().String("expect", "", "go back only from the cue with this number")
 	stop := &cobra.Command{Use: "stop", Short: "Freeze fades and the wait for the next cue", Args: cobra.NoArgs}
+	resume := &cobra.Command{Use: "resume", Short: "Resume after stop, but fire no cue", Args: cobra.NoArgs}
 	return []*cobra.Command{
 		newPlaybackCommand(status, func(api *client.Client, _ []string) (client.Playback, error) {
 			return api.GetPlayback(status.Context())
@@ -33,6 +34,7 @@ func newPlaybackCommands() []*cobra.Command {
 			return api.Back(ctx, key, *expectedCurrent)
 		}),
 		newButtonCommand(stop, (*client.Client).Stop),
+		newButtonCommand(resume, (*client.Client).Resume),
 		newGoToCommand(),
 		newMasterCommand(),
 		newSwitchCommand("blackout", "Switch blackout; cues keep running beneath it", (*client.Client).SetBlackout),

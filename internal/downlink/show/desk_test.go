@@ -136,11 +136,11 @@ func TestDoublePressAndSecondOperatorFireOnce(t *testing.T) {
 		expectedNext string
 		isRepeat     bool
 	}{{100, "1", false}, {99, "", true}, {108, "2", true}, {109, "", false}, {200, "2", true}} {
-		if status := applyCommand(d, press.frame, State.Go, GoRequest{press.expectedNext}); status.IsRepeat != press.isRepeat {
+		if status := applyCommand(d, press.frame, State.Go, GoRequest{ExpectedNext: press.expectedNext}); status.IsRepeat != press.isRepeat {
 			t.Errorf("%+v gave %+v", press, status)
 		}
 	}
-	_, err := tryCommand(d, 300, State.Go, GoRequest{"1"})
+	_, err := tryCommand(d, 300, State.Go, GoRequest{ExpectedNext: "1"})
 	expectError(t, err, control.ErrConflict)
 	if cues := d.state.ListCues(0, 10); len(cues) != 2 || cues[1].Number != "2" {
 		t.Errorf("fired cues = %+v, expected 1 and 2", cues)

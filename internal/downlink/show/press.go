@@ -2,6 +2,7 @@ package show
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/serinth-live/serinth/internal/control"
 	"github.com/serinth-live/serinth/radio"
@@ -13,6 +14,7 @@ const maxScreenLagFrameCount = radio.FrameRate
 // GoRequest is the argument of GO.
 type GoRequest struct {
 	ExpectedNext string `json:"expected_next,omitempty" doc:"The next cue as the operator saw it. If that cue has fired since, nothing happens; if another is next, the status is 409."`
+	IsResumeOnly bool   `json:"resume_only,omitempty" doc:"The operator saw the playback stopped. If it no longer is, nothing happens."`
 }
 
 // Go resumes what Stop froze, or else fires the next cue.
@@ -20,7 +22,7 @@ func (s State) Go(request GoRequest, stamp Stamp) (State, Status, error) {
 	request.ExpectedNext = NormalizeText(request.ExpectedNext)
 	isExpected := request.ExpectedNext == "" || request.ExpectedNext == s.Position.Next
 	switch {
-	case s.isDoublePress("go", stamp), !isExpected && request.ExpectedNext == s.Position.Current:
+	case s.isDoublePress("go", stamp), request.IsResumeOnly && !s.Position.IsStopped, !isExpected && request.ExpectedNext == s.Position.Current:
 		return s.ignoreRepeat()
 	case !isExpected:
 		return State{}, Status{}, fmt.Errorf("the next cue is %q, not %.40q: %w", s.Position.Next, request.ExpectedNext, control.ErrConflict)
@@ -78,12 +80,18 @@ func (s State) getNumberAfterCurrent() string {
 
 // hasChainJustLeft reports whether only follows have led from the cue with number to the current one, all within maxScreenLagFrameCount.
 func (s State) hasChainJustLeft(number string, stamp Stamp) bool {
-	// A single cue among the follows only shortens the search.
-	for index := len(s.History) - 1; index > max(len(s.History)-1-s.Position.FollowCount, 0); index-- {
-		if stamp.StartFrame >= s.History[index].StartFrame+maxScreenLagFrameCount {
-			break
-		} else if s.History[index-1].Number == number {
+	if s.Position.FollowCount == 0 {
+		return false
+	}
+	remainingCount := s.Position.FollowCount + 1 // The follows, and the cue that began the chain.
+	for _, cue := range slices.Backward(s.History) {
+		if cue.Number == "" { // A single cue.
+			continue
+		} else if cue.Number == number {
 			return s.Show.FindCue(number) >= 0
+		}
+		if remainingCount--; remainingCount == 0 || stamp.StartFrame >= cue.StartFrame+maxScreenLagFrameCount {
+			break
 		}
 	}
 	return false

@@ -120,8 +120,22 @@ func TestBackAcceptsOnlyCuesThatAFollowHasLeft(t *testing.T) {
 	expectConflict(172, "4")
 
 	applyCommand(d, 180, State.GoTo, GoToRequest{Number: "4", ElapsedFrameCount: 25})
+	applyCommand(d, 182, State.FireCue, CueRequest{Layer: Layer{Effect: EffectWave, Sections: []string{"A"}}})
 	applyCommand(d, 185, State.Follow, 185)
 	expectConflict(186, "2")
 	applyCommand(d, 186, State.Back, BackRequest{"4"}) // The chain has reached its last cue.
 	d.expectPosition("3", "4", 0)
+}
+
+func TestSecondOperatorsResumeFiresNoCue(t *testing.T) {
+	d := newTestDesk(t, testShow)
+	applyCommand(d, 100, State.GoTo, GoToRequest{Number: "2"})
+	applyCommand(d, 110, State.Stop, struct{}{})
+	for _, frame := range []uint32{200, 215} {
+		status := applyCommand(d, frame, State.Go, GoRequest{ExpectedNext: "3", IsResumeOnly: true})
+		if status.IsStopped || status.IsRepeat != (frame == 215) {
+			t.Errorf("the GO at frame %d gave %+v", frame, status)
+		}
+	}
+	d.expectPosition("2", "3", 0)
 }

@@ -28,7 +28,7 @@ async function sendPress(name, pressedAt, body) {
  * @type {Record<string, (event: Event) => Promise<void>>}
  */
 const buttonActions = {
-  go: (event) => sendPress("go", event.timeStamp, { expected_next: playback.get()?.next?.number }),
+  go: (event) => sendPress("go", event.timeStamp, { expected_next: playback.get()?.next?.number, resume_only: playback.get()?.stopped }),
   back: (event) => sendPress("back", event.timeStamp, { expected_current: playback.get()?.current?.number }),
   stop: (event) => sendPress("stop", event.timeStamp, {}),
   blackout: () => sendPlaybackCommand("PUT", "blackout", { on: !playback.get()?.blackout }),
