@@ -420,3 +420,34 @@ The two surviving mutations of findings 21 and 23 are now caught. So are five of
 | Runs | Result |
 |---|---|
 | single 551; overlap 552 | No violation in 52,522 operations and 145 node faults |
+
+## The ninth check, at 9401c42
+
+A ninth model that wrote none of the product repeated findings 26 to 29, read the commit that addresses them, and repeated the audit. All runs were on 14 cores of one machine.
+The model of the documents now also sends `resume_only`, as the console and `show resume` do: 8,000 random shows and 1,408,000 presses. No press restored or fired a wrong cue, none fired within the guard, and no snapshot changed an answer.
+
+| Earlier finding | Now |
+|---|---|
+| 26 | Fixed for the console and for `show resume`: 3 of 3 each on a cluster. In the model, no cue fired in 1,478 pairs of resumes, nor from 4,169 screens that were behind. Two `go --expect 6` still resume and fire (3 of 3), as `docs/shows.md` now says |
+| 27 | Fixed: accepted in 3 of 3 on a cluster. The model's 1,273 cases without a deleted current cue are now 0. The 96 with one still give 409 |
+| 28 | Unchanged, and stated in `docs/shows.md`, but see finding 31 |
+| 29 | Unchanged: 856 and 400 cases, in which only the status differs |
+
+| | Finding | Promised? | Evidence |
+|---|---|---|---|
+| 30 | Hubs of different builds apply one log entry differently. An older hub drops `resume_only` when it decodes the entry, and fires the next cue. Its API refuses the field with 422, and the console now sends it with every GO | `docs/install.md` says to upgrade one machine at a time, and `docs/promises.md` promises one order of cues. It needs hubs of both builds | With hub/0 at 9401c42 and two hubs at 6897b2b, `stop`, `resume`, `resume` left hub/0 at cue 5 and the others at 6, in 3 of 3 trials. After one more GO they were at 6 and 7 |
+| 31 | The exception for finding 28 is missing from the operator guide. `docs/promises.md` covers an `expected_next` that the first press "has made false", even if a follow makes it true again | Yes, by the wording of both. The cue fires twice. It needs a gap beyond `min_go_interval` | If 2 is followed by 3, whose `next` is 2, two GOs 0.5 s apart from a console that showed 2 as next fired 2, 3, 2, 3, in 3 of 3 trials. In the model, 1,708 such cases, and 3,604 of a cue whose `next` is itself |
+| 32 | After Stop, loading another show or deleting the current cue clears `stopped` but leaves the fade frozen, so `resume` does nothing | Yes: "Resumes after `stop`". Nothing fires | Both in the state machine. The commit did not change loading |
+
+Two more differences fire nothing. If an edit changes the next cue during Stop, a console that is behind gets 409 or `repeated` and does not resume (195 cases). `show resume` without a Stop says that it repeated an earlier press.
+
+### Changes to tests
+
+No assertion was removed or weakened. Both new tests and the extended one fail without their fixes. Of 8 mutations, 7 are caught.
+Removing the check of `FollowCount == 0` survives the package's tests, although `back --expect 5` after loading another show then restores that show's cue 4.
+
+### Runs
+
+| Runs | Result |
+|---|---|
+| single 661; overlap 662 | No violation in 51,914 operations and 150 node faults. The audit does not send `resume_only` |
