@@ -20,7 +20,7 @@ OSC buttons and the DMX GO channel name no cue at all. The audit had missed this
 | The console times its own presses | Added. It is the only place that knows when the key went down. It repeats the default of 0.3 s in JavaScript |
 
 Each control entry now carries `issued_at`, the submitting hub's venue time. Desk input passes the time at which the datagram arrived, since its commands wait in a queue behind each other.
-An entry without the field uses the leader's time, so existing logs replay as before. No format has been released, so the version stays at 1.
+An entry without the field uses the leader's time, so existing logs replay as before.
 
 ## The first fix was not enough
 
@@ -51,10 +51,17 @@ The request cannot say "resume" by naming the current cue, since that already me
 
 Findings 19, 21, 24 and 27 were all made by my own previous attempt at `expected_current`. I had tested examples; a model of random presses found the last ones at once.
 
+## The format version
+
+I first kept the control log at version 1, since nothing has been released, and loosened the contributing rule to match. A check then ran one new hub with two old ones, as a rolling upgrade would (finding 30).
+The old hubs dropped the unknown `resume_only` and fired a cue that the new one did not, in 3 of 3 trials. The rule had been right: an older hub stops at an entry of a newer version, but only if the version rises.
+It is now 2, and the rule also names a change in how a command is applied. The price is that this upgrade needs all hubs restarted together.
+
 ## What remains
 
 A script that names no cue, and whose second request is held up in the network or in the socket of a paused hub, fires twice. No hub can tell that from two deliberate presses.
 So does a second GO whose `expected_next` is true again after a jump (finding 28). After an edit or a go to cue, a BACK that fires nothing can get `repeated` where 409 would be more exact, or the reverse (finding 29).
+Loading another show during a stop leaves a frozen fade that `resume` no longer reaches (finding 32). OSC and DMX have no `resume_only`.
 
 ## Other tests that the review corrected
 

@@ -150,7 +150,8 @@ func TestInternalCommandsDoNotEvictOperatorKeys(t *testing.T) {
 
 func TestUnreadableEntryStopsMachine(t *testing.T) {
 	for data, expected := range map[string]string{
-		`{"format_version":2,"kind":"counter/add","argument":1}`: "format_version is 2",
+		`{"format_version":3,"kind":"counter/add","argument":1}`: "format_version is 3",
+		`{"kind":"counter/add","argument":1}`:                    "format_version is 0",
 		`{"format_version":1,"kind":"counter/subtract"}`:         `"counter/subtract" is unknown`,
 		`{`: "unexpected end",
 	} {
@@ -196,7 +197,7 @@ func FuzzRestore(f *testing.F) {
 	if err != nil {
 		f.Fatal(err)
 	}
-	for _, seed := range []string{string(valid), string(valid[:len(valid)/2]), `{"format_version":2}`, `{"format_version":1,"outcomes":[null]}`,
+	for _, seed := range []string{string(valid), string(valid[:len(valid)/2]), `{"format_version":3}`, `{"format_version":1,"outcomes":[null]}`,
 		`{"format_version":1,"sections":{"other":1}}`, `{"format_version":1,"sections":{"counter":3,"event":"x"}}`} {
 		f.Add([]byte(seed))
 	}

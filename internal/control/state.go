@@ -9,7 +9,9 @@ import (
 )
 
 // formatVersion is the version of log entries and snapshots. The log store adds their checksums.
-const formatVersion = 1
+// It also rises when a command is applied differently, so that an older hub stops instead of diverging.
+// Version 2 added optional fields, whose absence gives the behaviour of version 1.
+const formatVersion = 2
 
 type snapshot struct {
 	FormatVersion    int                        `json:"format_version"`
@@ -64,15 +66,15 @@ func (m *Machine) applyEntry(index uint64, data []byte) error {
 }
 
 func (m *Machine) checkEntry(e entry) error {
-	if m.commands[e.Kind] == nil && e.FormatVersion == formatVersion {
+	if m.commands[e.Kind] == nil && checkFormatVersion(e.FormatVersion) == nil {
 		return fmt.Errorf("command %q is unknown to this version of serinth", e.Kind)
 	}
 	return checkFormatVersion(e.FormatVersion)
 }
 
 func checkFormatVersion(version int) error {
-	if version != formatVersion {
-		return fmt.Errorf("format_version is %d, but this version of serinth reads %d", version, formatVersion)
+	if version < 1 || version > formatVersion {
+		return fmt.Errorf("format_version is %d, but this version of serinth reads 1 to %d", version, formatVersion)
 	}
 	return nil
 }

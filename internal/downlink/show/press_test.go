@@ -139,3 +139,11 @@ func TestSecondOperatorsResumeFiresNoCue(t *testing.T) {
 	}
 	d.expectPosition("2", "3", 0)
 }
+
+func TestBackRefusesACueOfThePreviousShow(t *testing.T) {
+	d := newManualDesk(t)
+	applyCommand(d, 100, State.GoTo, GoToRequest{Number: "5"})
+	applyCommand(d, 101, State.LoadShow, parseTestShow(t, strings.Replace(testShow, "name: Test", "name: Other", 1)))
+	_, err := tryCommand(d, 102, State.Back, BackRequest{"5"})
+	expectError(t, err, control.ErrConflict)
+}
