@@ -36,7 +36,7 @@ func EditSection[S any](encoded []byte, name string, edit func(*S)) ([]byte, err
 	var s snapshot
 	if err := json.Unmarshal(encoded, &s); err != nil {
 		return nil, fmt.Errorf("decode control snapshot: %w", err)
-	} else if err := checkFormatVersion(s.FormatVersion); err != nil {
+	} else if err := checkFormatVersion(s.FormatVersion, formatVersion); err != nil {
 		return nil, err
 	}
 	var state S

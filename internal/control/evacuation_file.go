@@ -16,7 +16,7 @@ const evacuationFile = "evacuation"
 
 func encodeEvacuation(state evacuationHistory) []byte {
 	data, _ := json.Marshal(state) // Its fields always encode.
-	data = append([]byte{formatVersion}, data...)
+	data = append([]byte{fileFormatVersion}, data...)
 	return append(binary.LittleEndian.AppendUint32(nil, crc32.ChecksumIEEE(data)), data...)
 }
 
@@ -24,7 +24,7 @@ func decodeEvacuation(data []byte) (state evacuationHistory, err error) {
 	if len(data) <= crc32.Size || binary.LittleEndian.Uint32(data) != crc32.ChecksumIEEE(data[crc32.Size:]) {
 		return state, errors.New("checksum mismatch")
 	}
-	if err := checkFormatVersion(int(data[crc32.Size])); err != nil {
+	if err := checkFormatVersion(int(data[crc32.Size]), fileFormatVersion); err != nil {
 		return state, err
 	}
 	err = json.Unmarshal(data[crc32.Size+1:], &state)

@@ -25,7 +25,7 @@ func saveMembership(fileSystem platform.FS, membership Membership) error {
 	if err != nil {
 		return err
 	}
-	data, err := json.Marshal(membershipCache{formatVersion, sha256.Sum256(encoded), encoded})
+	data, err := json.Marshal(membershipCache{fileFormatVersion, sha256.Sum256(encoded), encoded})
 	if err != nil {
 		return err
 	}
@@ -40,7 +40,7 @@ func loadMembership(fileSystem platform.FS) (membership Membership, err error) {
 	var cache membershipCache
 	if err := json.Unmarshal(data, &cache); err != nil {
 		return membership, err
-	} else if err := checkFormatVersion(cache.FormatVersion); err != nil {
+	} else if err := checkFormatVersion(cache.FormatVersion, fileFormatVersion); err != nil {
 		return membership, err
 	} else if sha256.Sum256(cache.Membership) != cache.Checksum {
 		return membership, fmt.Errorf("content does not match the checksum %s", cache.Checksum)

@@ -13,6 +13,9 @@ import (
 // Version 2 added optional fields, whose absence gives the behaviour of version 1.
 const formatVersion = 2
 
+// fileFormatVersion is the version of the membership cache and of the evacuation file.
+const fileFormatVersion = 1
+
 type snapshot struct {
 	FormatVersion    int                        `json:"format_version"`
 	Index            uint64                     `json:"index"`
@@ -66,15 +69,15 @@ func (m *Machine) applyEntry(index uint64, data []byte) error {
 }
 
 func (m *Machine) checkEntry(e entry) error {
-	if m.commands[e.Kind] == nil && checkFormatVersion(e.FormatVersion) == nil {
+	if m.commands[e.Kind] == nil && checkFormatVersion(e.FormatVersion, formatVersion) == nil {
 		return fmt.Errorf("command %q is unknown to this version of serinth", e.Kind)
 	}
-	return checkFormatVersion(e.FormatVersion)
+	return checkFormatVersion(e.FormatVersion, formatVersion)
 }
 
-func checkFormatVersion(version int) error {
-	if version < 1 || version > formatVersion {
-		return fmt.Errorf("format_version is %d, but this version of serinth reads 1 to %d", version, formatVersion)
+func checkFormatVersion(version, newestVersion int) error {
+	if version < 1 || version > newestVersion {
+		return fmt.Errorf("format_version is %d, but this version of serinth reads 1 to %d", version, newestVersion)
 	}
 	return nil
 }
@@ -117,7 +120,7 @@ func (m *Machine) restoreSnapshot(data []byte) error {
 	if err := json.Unmarshal(data, &s); err != nil {
 		return err
 	}
-	if err := checkFormatVersion(s.FormatVersion); err != nil {
+	if err := checkFormatVersion(s.FormatVersion, formatVersion); err != nil {
 		return err
 	}
 	if slices.Contains(s.Outcomes, nil) || slices.Contains(s.InternalOutcomes, nil) {

@@ -30,6 +30,7 @@ use_cluster() {
 	"$serinth" cluster status --wait 1m
 	"$serinth" show load "$work/show.yaml"
 	"$serinth" show go
+	"$serinth" show resume
 	"$serinth" contest open "$1" --duration 2s
 	"$serinth" cue fire solid color="$2"
 	until "$serinth" contest list | grep -q final; do sleep 1; done
