@@ -46,7 +46,7 @@ func (e *eventState) compress() []byte {
 	return compressor.EncodeAll(data, nil)
 }
 
-// loadEvent returns an event with its bands, for reading. It decompresses an archived one for the caller alone.
+// loadEvent returns an event with its bands, for reading.
 func (s *State) loadEvent(number uint32) (*eventState, error) {
 	event := s.events[number]
 	if event == nil {
@@ -54,18 +54,22 @@ func (s *State) loadEvent(number uint32) (*eventState, error) {
 	} else if event.archive == nil {
 		return event, nil
 	}
+	return s.decodedArchives.load(number, func() (*eventState, error) { return event.decompress(s.sections) })
+}
+
+func (e *eventState) decompress(table *SectionTable) (*eventState, error) {
 	decompressor, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxArchiveSize))
 	if err != nil {
 		return nil, err
 	}
 	defer decompressor.Close()
 	var snapshot eventSnapshot
-	data, err := decompressor.DecodeAll(event.archive, nil)
+	data, err := decompressor.DecodeAll(e.archive, nil)
 	if err == nil {
 		err = decoding.Unmarshal(data, &snapshot)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("read archive of event %d: %w", number, err)
+		return nil, fmt.Errorf("read archive of event %d: %w", e.number, err)
 	}
-	return snapshot.decode(s.sections)
+	return snapshot.decode(table)
 }

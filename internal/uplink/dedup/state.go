@@ -73,6 +73,9 @@ type State struct {
 
 	// lossCounters holds each node's incarnations, oldest first.
 	lossCounters map[string][]LossCounters
+
+	// decodedArchives is not replicated.
+	decodedArchives archiveCache
 }
 
 // NewState returns the state of a shard that has applied nothing.
