@@ -56,6 +56,7 @@ Findings 19, 21, 24 and 27 were all made by my own previous attempt at `expected
 I first kept the control log at version 1, since nothing has been released, and loosened the contributing rule to match. A check then ran one new hub with two old ones, as a rolling upgrade would (finding 30).
 The old hubs dropped the unknown `resume_only` and fired a cue that the new one did not, in 3 of 3 trials. The rule had been right: an older hub stops at an entry of a newer version, but only if the version rises.
 It is now 2, and the rule also names a change in how a command is applied. The price is that this upgrade needs all hubs restarted together.
+With an old leader and one new hub, the leader then refused the new hub's commands. The evacuation file and the membership cache had shared the constant, and would have been ignored by an older build; they now have their own.
 
 ## What remains
 

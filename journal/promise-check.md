@@ -451,3 +451,17 @@ Removing the check of `FollowCount == 0` survives the package's tests, although 
 | Runs | Result |
 |---|---|
 | single 661; overlap 662 | No violation in 51,914 operations and 150 node faults. The audit does not send `resume_only` |
+
+## On separate machines, at 176b294
+
+The plans and the nine machines of the earlier run, once each.
+
+| Plan | Result |
+|---|---|
+| Seven single faults | No violation in 28,296 operations |
+| Eleven overlapping faults | **No verdict**: the totals probably stayed unavailable after the last power loss. [archived-reads.md](archived-reads.md) has the cause and the fix |
+
+The overlapping plan was not repeated on separate machines after that fix. In network namespaces at the same load, two audits of 3eb90a1 with 24 losses of all hub machines had no violation.
+
+Three of the local runs in that search, all on an overloaded machine, had 2 to 4 violations of `frames`: a live frame that mixed two source frames. One ran at a load average of 80, and two at about 100 with the input hub's link being cut and restored.
+The promise assumes that no packet of the frame is lost, and I take it that some were. I did not trace them.

@@ -20,9 +20,9 @@ import (
 //	CRC-32 of the lines above, as 8 hexadecimal digits
 const (
 	identityFile = "identity"
-	// directoryFormatVersion rises with the format of any file in a data directory, but not with that of the control log's entries, which stop an older hub by themselves.
-	// It also covers the files that a node
+	// directoryFormatVersion rises with the format of any file in a data directory. It also covers the files that a node
 	// would otherwise discard and fetch again, so an older version refuses a newer directory before it changes anything.
+	// The control log's entries and snapshots are exempt, because a newer one stops an older hub by itself.
 	directoryFormatVersion = 1
 	identityChecksumSize   = 9
 )
