@@ -26,7 +26,7 @@ Each run is the loop above for 160 s, two runs for each variant.
 
 | Variant | Recoveries | Audit |
 |---|---|---|
-| Before | 13 took at most 5 s; one took 24 s, and one had not ended by then | One run abandoned. In the other, the final reads timed out |
+| Before | 12 took 4 to 5 s; one took 24 s, and one had not ended by then | One run abandoned. In the other, the final reads timed out |
 | The last two archives stay decoded | 23, the worst in 7.3 s | The final reads took 127 s in one run, and `recovery` had a violation in the other. Decoding was still 57% of the profile, as more than two events were polled |
 | **Up to 262,144 bands for each shard, until 10 s after the last read** | 24, the worst in 4.7 s | No violation in 74,000 operations. The final reads took 5 to 6 s |
 
