@@ -40,7 +40,7 @@ being descheduled, and it is why every figure here comes from a machine that ran
 docs/performance.md has the current version against this one. In that comparison the saturated ingest rate did not rise (7.9 million copies a second, against 6.6 to 9.6) and the
 acknowledgement's p99 got worse (49 to 52 ms, against 60 to 87): the single aggregator thread bought CPU with both.
 The comparison at 7a65f30 gave 4.31 to 4.56 million copies for each CPU-second and 6.4 to 7.9 million a second, where the one before had 4.50 to 4.96 and 7.8 to 10.0, with a p99 of 56 to 60 ms instead of 67 to 87.
-Only a disabled switch was added to that path in between, and Valkey's figures were unchanged. I did not time those two commits against each other, so I cannot say that it is noise.
+Timed against each other on one machine, five runs each, the two versions gave 3.86 to 4.57 million before and 4.07 to 4.28 after, with medians of 4.15 and 4.12. So the difference is between machines and runs.
 
 Pinned to four cores, the first three runs all lost frames in their first two seconds (lowest section-second 91.4, 93.7 and 97.2%). They were the first work on new virtual machines, and I blamed
 cold memory. Six more on the same kind of machine, warm, gave 99.50, 100, 99.99, 99.99, 96.67 and 99.52%, so that was at most part of it.
