@@ -14,8 +14,6 @@ import (
 // guardInterval is long enough for two presses on a loaded machine, and shorter than a command's timeout.
 const guardInterval = 3 * time.Second
 
-func startGuardedShow(t *testing.T) *simtest.Cluster { return startShowAtCue5(t, guardInterval) }
-
 // startShowAtCue5 runs a show in which a follow is always pending, but never due within a test.
 func startShowAtCue5(t *testing.T, minGoInterval time.Duration) *simtest.Cluster {
 	cluster := simtest.StartCluster(t, simtest.SmallScenario)
@@ -26,6 +24,16 @@ func startShowAtCue5(t *testing.T, minGoInterval time.Duration) *simtest.Cluster
 	return cluster
 }
 
+// openConsoleAtCue5 also starts to record the console's warnings.
+func openConsoleAtCue5(t *testing.T, minGoInterval time.Duration) (*simtest.Cluster, *browserPage) {
+	findChromium(t)
+	cluster := startShowAtCue5(t, minGoInterval)
+	page := openPage(t, cluster.World.Cluster.Hubs[0].APIURL()+"/#token="+cluster.World.APIToken)
+	page.waitForText("#current-number", "5")
+	page.recordWarnings()
+	return cluster, page
+}
+
 func expectCurrentCue(t *testing.T, cluster *simtest.Cluster, expected string) {
 	t.Helper()
 	if playback, err := cluster.API.GetPlayback(t.Context()); err != nil || playback.Current.Number != expected {
@@ -34,7 +42,7 @@ func expectCurrentCue(t *testing.T, cluster *simtest.Cluster, expected string) {
 }
 
 func TestDoublePressFiresOnceIfTheSecondWaitsForALeader(t *testing.T) {
-	cluster := startGuardedShow(t)
+	cluster := startShowAtCue5(t, guardInterval)
 	state, err := cluster.API.GetCluster(t.Context())
 	if err != nil {
 		t.Fatal(err)
@@ -57,7 +65,7 @@ func TestDoublePressFiresOnceIfTheSecondWaitsForALeader(t *testing.T) {
 }
 
 func TestDoublePressFiresOnceIfTheSecondIsHedged(t *testing.T) {
-	cluster := startGuardedShow(t)
+	cluster := startShowAtCue5(t, guardInterval)
 	hubs := cluster.World.Cluster.Hubs
 	api, err := client.New(client.Options{URLs: []string{hubs[0].APIURL(), hubs[1].APIURL()}, Token: cluster.World.APIToken, HedgeDelay: guardInterval, Timeout: simtest.Timeout})
 	if err == nil {
@@ -74,11 +82,7 @@ func TestDoublePressFiresOnceIfTheSecondIsHedged(t *testing.T) {
 }
 
 func TestConsoleDoublePressFiresOnceIfNoHubGetsTheSecondInTime(t *testing.T) {
-	findChromium(t)
-	cluster := startGuardedShow(t)
-	page := openPage(t, cluster.World.Cluster.Hubs[0].APIURL()+"/#token="+cluster.World.APIToken)
-	page.waitForText("#current-number", "5")
-	page.recordWarnings()
+	cluster, page := openConsoleAtCue5(t, guardInterval)
 	page.click("#back")
 	page.waitForText("#current-number", "4")
 	resume := pauseNodes(t, cluster, "hub/0", "hub/1", "hub/2")
@@ -90,12 +94,8 @@ func TestConsoleDoublePressFiresOnceIfNoHubGetsTheSecondInTime(t *testing.T) {
 }
 
 func TestSecondOperatorFiresNothingIfTheConsoleMustRetry(t *testing.T) {
-	findChromium(t)
-	cluster := startGuardedShow(t)
-	page := openPage(t, cluster.World.Cluster.Hubs[0].APIURL()+"/#token="+cluster.World.APIToken)
-	page.waitForText("#current-number", "5")
+	cluster, page := openConsoleAtCue5(t, guardInterval)
 	page.waitForText("#hub", "hub/")
-	page.recordWarnings()
 	// Every attempt hangs until delayMs after the first, and then fails, so only a retry beyond the guard interval reaches a hub.
 	page.waitUntil(`(delayMs) => {
 		const send = window.fetch;
@@ -129,11 +129,7 @@ func (p *browserPage) pressTwiceWithoutUpdate(id string) {
 }
 
 func TestConsoleThatIsBehindGoesBackOnceWhileAFollowIsPending(t *testing.T) {
-	findChromium(t)
-	cluster := startShowAtCue5(t, 0)
-	page := openPage(t, cluster.World.Cluster.Hubs[0].APIURL()+"/#token="+cluster.World.APIToken)
-	page.waitForText("#current-number", "5")
-	page.recordWarnings()
+	cluster, page := openConsoleAtCue5(t, 0)
 	page.pressTwiceWithoutUpdate("back")
 	page.expectWarnings("BACK had already taken effect")
 	expectCurrentCue(t, cluster, "4")
@@ -159,13 +155,9 @@ func TestRequestAgeBeyondTheVenueTimeIsIgnored(t *testing.T) {
 }
 
 func TestConsoleThatIsBehindResumesWithoutFiringACue(t *testing.T) {
-	findChromium(t)
-	cluster := startShowAtCue5(t, 0)
-	page := openPage(t, cluster.World.Cluster.Hubs[0].APIURL()+"/#token="+cluster.World.APIToken)
-	page.waitForText("#current-number", "5")
+	cluster, page := openConsoleAtCue5(t, 0)
 	page.click("#stop")
 	page.waitForText("#cue-timing", "Stopped")
-	page.recordWarnings()
 	page.pressTwiceWithoutUpdate("go")
 	page.expectWarnings("GO had already taken effect")
 	newCommandRunner(t, cluster)(0, "changed nothing", "show resume")

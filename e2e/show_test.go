@@ -44,15 +44,8 @@ func writeShowFiles(t *testing.T) string {
 }
 
 func TestShowWithMediaSurvivesTheLossOfTheLeader(t *testing.T) {
-	cluster, binary, showPath := simtest.StartCluster(t, simtest.SmallScenario), simtest.GetBinary(t), writeShowFiles(t)
-	runCommand := func(expectedExitCode int, expectedText, arguments string) string {
-		t.Helper()
-		result := simtest.RunCommand(t, binary, append(strings.Fields(arguments), "--dir", cluster.Directory)...)
-		if result.ExitCode != expectedExitCode || !strings.Contains(result.Stdout+result.Stderr, expectedText) {
-			t.Fatalf("serinth %s gave %+v, expected exit code %d and %q", arguments, result, expectedExitCode, expectedText)
-		}
-		return result.Stdout
-	}
+	cluster, showPath := simtest.StartCluster(t, simtest.SmallScenario), writeShowFiles(t)
+	runCommand := newCommandRunner(t, cluster)
 	// waitForBands waits until the given number of simulated bands show one colour.
 	waitForBands := func(expectedCount int, color ...byte) {
 		t.Helper()

@@ -11,6 +11,12 @@ func newManualDesk(t *testing.T) *testDesk {
 	return newTestDesk(t, "name: Test\ncues:\n"+strings.Repeat("  - {effect: wave}\n", 9))
 }
 
+func (d *testDesk) expectBackConflict(frame uint32, expectedCurrent string) {
+	d.t.Helper()
+	_, err := tryCommand(d, frame, State.Back, BackRequest{expectedCurrent})
+	expectError(d.t, err, control.ErrConflict)
+}
+
 func TestDoublePressIsRecognisedIfBothHalvesAreDelayed(t *testing.T) {
 	d := newManualDesk(t)
 	d.commitDelay = 30
@@ -57,15 +63,13 @@ func TestDoublePressIsRecognisedAcrossAnElection(t *testing.T) {
 func TestBackFiresOnlyFromTheExpectedCue(t *testing.T) {
 	d := newManualDesk(t)
 	applyCommand(d, 100, State.GoTo, GoToRequest{Number: "5"})
-	_, err := tryCommand(d, 150, State.Back, BackRequest{"6"}) // Nobody has gone back from it.
-	expectError(t, err, control.ErrConflict)
+	d.expectBackConflict(150, "6") // Nobody has gone back from it.
 	applyCommand(d, 200, State.Back, BackRequest{"5"})
 	if status := applyCommand(d, 300, State.Back, BackRequest{"5"}); !status.IsRepeat {
 		t.Errorf("the second BACK from cue 5 gave %+v, expected a repeat", status)
 	}
 	for _, expected := range []string{"3", "6", "unknown"} {
-		_, err := tryCommand(d, 400, State.Back, BackRequest{expected})
-		expectError(t, err, control.ErrConflict)
+		d.expectBackConflict(400, expected)
 	}
 	applyCommand(d, 500, State.Back, BackRequest{"4"})
 	d.expectPosition("3", "4", 0)
@@ -79,16 +83,14 @@ func TestBackFromAScreenThatIsBehindEndsAChainOnce(t *testing.T) {
 	}
 	d.expectPosition("9", "10", 148)
 	for _, expected := range []string{"2", "10"} { // Left over a second ago, and not reached.
-		_, err := tryCommand(d, 143, State.Back, BackRequest{expected})
-		expectError(t, err, control.ErrConflict)
+		d.expectBackConflict(143, expected)
 	}
 	applyCommand(d, 143, State.Back, BackRequest{"7"})
 	d.expectPosition("6", "7", 0)
 	if status := applyCommand(d, 153, State.Back, BackRequest{"7"}); !status.IsRepeat {
 		t.Errorf("the second BACK from cue 7 gave %+v, expected a repeat", status)
 	}
-	_, err := tryCommand(d, 153, State.Back, BackRequest{"8"}) // The chain has ended.
-	expectError(t, err, control.ErrConflict)
+	d.expectBackConflict(153, "8") // The chain has ended.
 }
 
 func TestRepeatedBackIsRecognisedByTheListsOrder(t *testing.T) {
@@ -100,29 +102,23 @@ func TestRepeatedBackIsRecognisedByTheListsOrder(t *testing.T) {
 		t.Errorf("the second BACK gave %+v, expected a repeat", status)
 	}
 	applyCommand(d, 400, State.GoTo, GoToRequest{Number: "c"})
-	_, err := tryCommand(d, 500, State.Back, BackRequest{"a"}) // No cue follows the current one.
-	expectError(t, err, control.ErrConflict)
+	d.expectBackConflict(500, "a") // No cue follows the current one.
 }
 
 func TestBackAcceptsOnlyCuesThatAFollowHasLeft(t *testing.T) {
 	d := newTestDesk(t, testShow) // Cue 3 is followed by 4, and 4 by 5, which needs a GO.
-	expectConflict := func(frame uint32, expected string) {
-		t.Helper()
-		_, err := tryCommand(d, frame, State.Back, BackRequest{expected})
-		expectError(t, err, control.ErrConflict)
-	}
 	applyCommand(d, 100, State.GoTo, GoToRequest{Number: "2"})
 	applyCommand(d, 110, State.Go, GoRequest{})
-	expectConflict(111, "2")
+	d.expectBackConflict(111, "2")
 	applyCommand(d, 170, State.Follow, 170)
 	applyCommand(d, 171, State.GoTo, GoToRequest{Number: "2"})
-	expectConflict(172, "3")
-	expectConflict(172, "4")
+	d.expectBackConflict(172, "3")
+	d.expectBackConflict(172, "4")
 
 	applyCommand(d, 180, State.GoTo, GoToRequest{Number: "4", ElapsedFrameCount: 25})
 	applyCommand(d, 182, State.FireCue, CueRequest{Layer: Layer{Effect: EffectWave, Sections: []string{"A"}}})
 	applyCommand(d, 185, State.Follow, 185)
-	expectConflict(186, "2")
+	d.expectBackConflict(186, "2")
 	applyCommand(d, 186, State.Back, BackRequest{"4"}) // The chain has reached its last cue.
 	d.expectPosition("3", "4", 0)
 }
@@ -144,6 +140,5 @@ func TestBackRefusesACueOfThePreviousShow(t *testing.T) {
 	d := newManualDesk(t)
 	applyCommand(d, 100, State.GoTo, GoToRequest{Number: "5"})
 	applyCommand(d, 101, State.LoadShow, parseTestShow(t, strings.Replace(testShow, "name: Test", "name: Other", 1)))
-	_, err := tryCommand(d, 102, State.Back, BackRequest{"5"})
-	expectError(t, err, control.ErrConflict)
+	d.expectBackConflict(102, "5")
 }
